@@ -8,6 +8,9 @@ import select
 import socket
 import time
 
+from harness import wait_until
+from running_clock import Stopwatch
+
 PORT = 7000
 PLAYERS_SITE = 0
 SERVERS = ["backend 1 0", "backend 2 0"]
@@ -62,7 +65,8 @@ class Arena:
     def __init__(self, lab):
         self.lab = lab
         lab.do("backend_drain", site=PLAYERS_SITE, backend=0)
-        time.sleep(0.3)  # For the forwarders to hear of it.
+        for node in lab.info["forwarders"]:
+            wait_until(lambda node=node: lab.status(node)["hosts_accepting"] == len(SERVERS), "the drain")
         self.listeners = [lab.inside(place, self.listen) for place in SERVERS]
 
     @staticmethod
@@ -83,8 +87,10 @@ class Arena:
         return [self.join(*kind) for kind in list(itertools.product(HABITS, PLACES, FAMILIES)) * copies]
 
     def play(self, matches, action="site_down", **keys):
-        """Plays through the event, until every message has arrived."""
+        """Plays through the event, until every message has arrived. Returns how long the machine stood."""
+        stopwatch = Stopwatch()
         asyncio.run(self.play_through(matches, action, keys or {"site": PLAYERS_SITE}))
+        return stopwatch.stood_s
 
     async def play_through(self, matches, action, keys):
         struck, over = asyncio.Event(), asyncio.Event()

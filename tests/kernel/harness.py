@@ -3,21 +3,30 @@
 import concurrent.futures
 import contextlib
 import ctypes
+import itertools
 import json
 import os
+import re
+import select
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
 import tomllib
 from pathlib import Path
 
+from running_clock import Stopwatch, rest, running_time
+
 HERE = Path(__file__).parent
 PROGRAM = os.environ.get("FLOWFABRIC", str(HERE.parent.parent / "build" / "flowfabric"))
 CLONE_NEWNET = 0x40000000
+IP_LOCAL_PORT_RANGE = 51
+PORTS_OF_A_SOCKET = 8
 ECHO_PORT = 7000
 TUN = "flowfabric0"
+TRIAL = b"are you there? "  # It begins a datagram whose answer may come late, or never.
 
 SITES = 4
 CONVERGENCE_MS = 300
@@ -42,10 +51,36 @@ convergence_ms = {CONVERGENCE_MS}
 
 
 def wait_until(condition, what, patience_s=20):
-    deadline = time.monotonic() + patience_s
+    stopwatch = Stopwatch()
     while not condition():
-        assert time.monotonic() < deadline, f"never happened: {what}"
+        assert stopwatch.running_s < patience_s, f"never happened: {what}"
         time.sleep(0.02)
+
+
+def let_nodes_look() -> None:
+    """For a change that no status shows. A node looks at its machine's network every 210 ms."""
+    rest(0.7)
+
+
+def readable(sockets: list[socket.socket], patience_s: float) -> list[socket.socket]:
+    """Like select(), in running time."""
+    stopwatch = Stopwatch()
+    while not (ready := select.select(sockets, [], [], 0.005)[0]) and stopwatch.running_s < patience_s:
+        pass
+    return ready
+
+
+class LabSocket(socket.socket):
+    """The time-out of recv() is in running time."""
+
+    def recv(self, size: int) -> bytes:
+        began_at = running_time()
+        try:
+            return super().recv(size)
+        except TimeoutError:
+            if not readable([self], began_at + self.timeout - running_time()):
+                raise
+        return super().recv(size)
 
 
 def processes_that_mention(text):
@@ -62,6 +97,7 @@ class Lab:
         self.programs = []
         self.contained = []
         self.namespaces = {}
+        self.first_ports = itertools.cycle(range(32768, 60992, PORTS_OF_A_SOCKET))
         scenario = folder / "scenario.toml"
         scenario.write_text(topology)
         subprocess.run(self.command("up", scenario, "--kernel", *flags), check=True, timeout=120)
@@ -115,8 +151,14 @@ class Lab:
             return thread.submit(enter_and_work).result()
 
     def open(self, family, kind=socket.SOCK_STREAM, protocol=0, place="client"):
-        made = self.inside(place, lambda: socket.socket(family, kind, protocol))
+        made = self.inside(place, lambda: LabSocket(family, kind, protocol))
         made.settimeout(10)
+        if kind == socket.SOCK_DGRAM and family in self.vips:
+            # A socket that drew a closed one's port would continue that one's flow.
+            first = next(self.first_ports)
+            ports = struct.pack("I", (first + PORTS_OF_A_SOCKET - 1) << 16 | first)
+            with contextlib.suppress(OSError):  # It takes Linux 6.3.
+                made.setsockopt(socket.IPPROTO_IP, IP_LOCAL_PORT_RANGE, ports)
         return made
 
     def connect(self, family, kind=socket.SOCK_STREAM, place="client", port=ECHO_PORT):
@@ -127,6 +169,29 @@ class Lab:
     def status(self, node):
         curl = ["curl", "-fsS", "--noproxy", "*", "--oauth2-bearer", self.info["admin_token"]]
         return json.loads(self.run("router", *curl, node["admin"] + "/status"))
+
+    def wait_for_agent(self, site: int, number: int) -> None:
+        """Until one that is starting serves, or says why it cannot."""
+
+        def has_started() -> bool:
+            with contextlib.suppress(subprocess.CalledProcessError):
+                status = self.status(self.backend(site, number))
+                return status["ready"] or status["fault"] != ""
+            return False
+
+        wait_until(has_started, "the agent has started")
+
+    def take_agent_away(self, site: int, number: int, for_ms: int) -> None:
+        """Returns once its device is closed, or its successor has come before that could be seen."""
+        config = self.backend(site, number)["config"]
+        old = set(processes_that_mention(config))
+        self.do("agent_restart", site=site, backend=number, restart_after_ms=for_ms)
+
+        def has_gone() -> bool:
+            device = self.run(f"backend {site} {number}", "ip", "link", "show", TUN)
+            return "NO-CARRIER" in device or not old.issuperset(processes_that_mention(config))
+
+        wait_until(has_gone, "the agent is away")
 
     def forwarder_statuses(self, site):
         return [self.status(node) for node in self.info["forwarders"] if node["site"] == site]
@@ -191,6 +256,57 @@ class Lab:
 
     def wait_for_port(self, place, port):
         wait_until(lambda: self.run(place, "ss", "-Hlntu", f"sport = {port}"), f"{place} listens on {port}")
+
+
+class BgpLab(Lab):
+    """Its BFD waits for 3 s. With the shipped 150 ms, each hitch of the machine would end every BGP session.
+
+    A site that goes down has the shipped setting by then.
+    """
+
+    def __init__(self, folder: Path, topology: str = TOPOLOGY) -> None:
+        super().__init__(folder, "--bgp", topology=topology)
+        self.shipped = {file: file.read_text() for file in Path(self.info["bird"]).parent.glob("*.bird.conf")}
+        for file, text in self.shipped.items():
+            self.configure_bird(file, re.sub(r"multiplier \d+;", "multiplier 60;", text))
+
+    def do(self, action: str, **keys: object) -> None:
+        if action == "site_down":
+            self.use_shipped_bfd(keys["site"])
+        super().do(action, **keys)
+
+    def use_shipped_bfd(self, site: int) -> None:
+        files = [file for file in self.shipped if file.name.startswith(f"s{site}-")]
+        for file in files:
+            self.configure_bird(file, self.shipped.pop(file))
+        addresses = tuple(f"{node['address']} " for node in self.info["forwarders"] if node["site"] == site)
+
+        def is_known() -> bool:
+            rows = self.ask_bird(Path(self.info["bird"]), "show bfd sessions").splitlines()
+            return not any(row.startswith(addresses) and row.endswith(" 3.000") for row in rows)
+
+        wait_until(lambda: not files or is_known(), "the router has the shipped time-out")
+
+    def configure_bird(self, file: Path, text: str) -> None:
+        file.write_text(text)
+        assert "Reconfigured" in self.ask_bird(file.with_suffix(".sock"), "configure soft")
+
+    @staticmethod
+    def ask_bird(path: Path, words: str) -> str:
+        """From its socket's folder, since the whole path may be too long for an address."""
+        return subprocess.check_output(
+            ["birdc", "-s", path.name, words], cwd=path.parent, text=True, timeout=60
+        )
+
+
+def is_answered(udp: socket.socket) -> bool:
+    """It tries for a moment, and skips the answers to earlier tries."""
+    udp.send(data := TRIAL + os.urandom(8))
+    while readable([udp], 0.05):
+        if (answer := udp.recv(200)) == data:
+            return True
+        assert answer.startswith(TRIAL)
+    return False
 
 
 def receive_exactly(connection, size):

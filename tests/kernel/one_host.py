@@ -10,7 +10,8 @@ from pathlib import Path
 from socket import AF_INET, AF_INET6, SO_REUSEADDR, SOCK_DGRAM, SOCK_STREAM, SOL_SOCKET, socket
 
 import pytest
-from harness import ECHO_PORT, SMALLEST_TOPOLOGY, TUN, Lab, read_greeting, wait_until
+from harness import ECHO_PORT, SMALLEST_TOPOLOGY, TRIAL, TUN, BgpLab, Lab, read_greeting, wait_until
+from running_clock import rest
 
 FORWARDER = "forwarder 0 0"
 HOST = "backend 1 0"
@@ -18,7 +19,7 @@ HOST = "backend 1 0"
 
 @contextlib.contextmanager
 def one_host_lab(folder: Path, topology: str = SMALLEST_TOPOLOGY) -> Iterator[Lab]:
-    with Lab(folder, "--bgp", topology=topology) as lab:
+    with BgpLab(folder, topology) as lab:
         for site in (0, 2):
             lab.do("backend_drain", site=site, backend=0)
         lab.serve_echo([(1, 0)])
@@ -50,7 +51,7 @@ def restart_agent(lab: Lab, script: str = "") -> None:
         wait_until(lambda: fault(lab) is None, "the agent has gone")
         shell(lab, HOST, script)
     wait_until(lambda: shell(lab, HOST, f"tc filter show dev {TUN} ingress") != before, "a new agent")
-    wait_until(lambda: fault(lab) is not None, "it answers")
+    lab.wait_for_agent(1, 0)
 
 
 def add_second_card(lab: Lab) -> None:
@@ -80,7 +81,9 @@ def add_setting(lab: Lab, line: str) -> None:
 
 def exchange(player: socket) -> None:
     player.send(data := os.urandom(101))
-    assert player.recv(200) == data
+    while (answer := player.recv(200)).startswith(TRIAL):
+        pass
+    assert answer == data
 
 
 @contextlib.contextmanager
@@ -107,6 +110,21 @@ def assert_served(lab: Lab, families: Sequence[int] = (AF_INET, AF_INET6), port:
         for player in sockets * 20:
             exchange(player)
             time.sleep(0.005)
+
+
+def kernel_packets(lab: Lab) -> list[int]:
+    time.sleep(0.1)  # The nodes collect their programs' counts now and then.
+    nodes = (lab.info["forwarders"][0], lab.backend(1, 0))
+    return [lab.status(node)["counters"]["kernel_packets"] for node in nodes]
+
+
+def is_in_kernel(lab: Lab, client: socket, server: socket) -> bool:
+    before = kernel_packets(lab)
+    for sender, receiver in [(client, server), (server, client)] * 5:
+        sender.send(b"on")
+        assert receiver.recv(9) == b"on"
+    forwarder, host = (b - a for a, b in zip(before, kernel_packets(lab), strict=True))
+    return forwarder == 5 and host == 10
 
 
 def assert_refused(lab: Lab) -> None:
@@ -149,7 +167,7 @@ def both_ends(lab: Lab, family: int) -> Iterator[tuple[socket, socket]]:
         with lab.connect(family, port=7520) as client, listener.accept()[0] as server:
             server.settimeout(10)
             assert_both_hear(client, server)
-            time.sleep(0.3)
+            rest(0.3)
             yield client, server
 
 

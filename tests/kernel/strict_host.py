@@ -3,17 +3,25 @@
 import contextlib
 import itertools
 import json
-import os
-import select
 import socket
 import struct
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from containers import start_container
-from harness import ECHO_PORT, SMALLEST_TOPOLOGY, TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import (
+    ECHO_PORT,
+    SMALLEST_TOPOLOGY,
+    TUN,
+    BgpLab,
+    Lab,
+    assert_echoes,
+    is_answered,
+    let_nodes_look,
+    read_greeting,
+    wait_until,
+)
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
 both_families = pytest.mark.parametrize("family", [V4, V6], ids=["v4", "v6"])
@@ -43,13 +51,14 @@ nft 'table inet host {{
 
 @contextlib.contextmanager
 def strict_host_lab(folder: Path) -> Iterator[Lab]:
-    with Lab(folder, "--bgp", topology=SMALLEST_TOPOLOGY) as running:
+    with BgpLab(folder, SMALLEST_TOPOLOGY) as running:
         for site in (1, 2):
             running.do("backend_drain", site=site, backend=0)
         running.serve_echo([(0, 0)])
         running.serve_echo_in(start_container(running, 0, 0, published=PORTS["container"], port=ECHO_PORT))
         shell(running, STRICT_HOST)
         wait_for_hosts(running, 1)
+        let_nodes_look()
         yield running
 
 
@@ -101,14 +110,6 @@ def exchange(udp, data):
     return udp.recv(65536)
 
 
-def is_answered(udp):
-    udp.send(data := os.urandom(8))
-    while select.select([udp], [], [], 0.05)[0]:
-        if udp.recv(100) == data:
-            return True
-    return False
-
-
 @contextlib.contextmanager
 def players(lab, ports=(ECHO_PORT, PORTS["container"])):
     with contextlib.ExitStack() as stack:
@@ -131,5 +132,6 @@ def restart_agent(lab: Lab) -> None:
     before = shell(lab, f"tc filter show dev {TUN} ingress")
     lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
     wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != before, "a new program")
-    time.sleep(1)
+    lab.wait_for_agent(0, 0)
+    let_nodes_look()
     wait_for_hosts(lab, 1)

@@ -21,6 +21,7 @@ from harness import (
     read_greeting,
     wait_until,
 )
+from running_clock import Stopwatch, rest
 
 LOST = 3
 ENET_PORT = 7001
@@ -67,12 +68,12 @@ def seen(tmp_path_factory: pytest.TempPathFactory) -> types.SimpleNamespace:
         unconnected = lab.open(socket.AF_INET6, socket.SOCK_DGRAM)
         unconnected.sendto(b"hello", (lab.info["vip6"], ECHO_PORT))
         assert unconnected.recv(99) == b"hello"
-        time.sleep(0.5)
+        rest(0.5)
 
-        lost_at = time.time()
+        lost_at, stopwatch = time.time(), Stopwatch()
         lab.do("site_down", site=LOST)
         enet.wait(30)
-        enet_s = time.time() - lost_at
+        enet_s, stood_s = time.time() - lost_at, stopwatch.stood_s
         goodbye = unconnected.recvfrom(99)
         victim = late[0][0]
         player = "{}:{}".format(*victim.getsockname())
@@ -85,6 +86,7 @@ def seen(tmp_path_factory: pytest.TempPathFactory) -> types.SimpleNamespace:
             lost_at=lost_at,
             sites=({site for _, site in early}, {site for _, site in late}),
             enet_s=enet_s,
+            stood_s=stood_s,
             goodbye=(goodbye[0], goodbye[1][:2]),
             service=(lab.info["vip6"], ECHO_PORT),
             why=json.loads(operate(lab, "why", player, "--json"))["endings"],
@@ -100,7 +102,7 @@ def test_drained_sites_keep_their_players_and_get_no_more(seen: types.SimpleName
 
 def test_an_enet_game_hears_within_two_seconds_that_its_server_is_gone(seen: types.SimpleNamespace) -> None:
     print(f"ENet left after {seen.enet_s:.2f} s")
-    assert 1 < seen.enet_s <= 2
+    assert 1 < seen.enet_s <= 2 + seen.stood_s
 
 
 def test_a_silent_unconnected_socket_gets_the_goodbye(seen: types.SimpleNamespace) -> None:
@@ -112,7 +114,7 @@ def test_why_names_the_time_the_proof_and_the_server(seen: types.SimpleNamespace
     first = seen.why[0]
     assert (first["ending"], first["cause"]) == ("reset", "dead")
     assert first["host"].startswith(f"s{LOST}/")
-    assert 0.9 < datetime.datetime.fromisoformat(first["time"]).timestamp() - seen.lost_at < 2
+    assert 0.9 < datetime.datetime.fromisoformat(first["time"]).timestamp() - seen.lost_at < 2 + seen.stood_s
     assert f"its server was on s{LOST}/" in seen.why_in_words
 
 

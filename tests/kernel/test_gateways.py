@@ -7,7 +7,7 @@ from pathlib import Path
 from socket import AF_INET, AF_INET6
 
 import pytest
-from harness import Lab, wait_until
+from harness import Lab, let_nodes_look, wait_until
 from one_host import (
     HOST,
     SilenceError,
@@ -22,6 +22,7 @@ from one_host import (
     shell,
     wait_for_filter,
 )
+from running_clock import Stopwatch, turns
 
 
 @pytest.fixture
@@ -58,9 +59,8 @@ def test_a_host_whose_gateway_fails_closes_and_resets_its_players(lab: Lab, gate
         shell(lab, "router", SILENT_GATEWAY)
         for player in sockets:
             with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
-                for _ in range(80):
+                for _ in turns(8, every_s=0.1):
                     player.send(b"move")
-                    time.sleep(0.1)
     assert "does not answer" in fault(lab)
     script = """ip link set second arp on
         ip address add 198.19.9.1/24 dev second; ip address add fd09::1/64 dev second nodad"""
@@ -92,7 +92,7 @@ def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab, way: str) -
         shell(lab, "router", SILENT_GATEWAY)
         failed = "ip neighbour show 198.19.9.1 nud failed nud incomplete"
         wait_until(lambda: shell(lab, HOST, failed), "Linux gives that gateway up", patience_s=6)
-        time.sleep(0.5)
+        let_nodes_look()
         for tcp, udp in pairs:
             exchange(tcp)
             exchange(udp)
@@ -170,12 +170,12 @@ def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab
     route_players_by_a_second_card(lab)
     with players(lab) as sockets:
         shell(lab, "router", "ip link set second down")
-        lost_at = time.monotonic()
+        stopwatch = Stopwatch()
         for player in sockets:
             player.settimeout(3)
             with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
                 player.recv(1)
-        assert time.monotonic() - lost_at <= 2
+        assert stopwatch.running_s <= 2
     assert "eth1 has no carrier" in fault(lab)
     shell(lab, "router", "ip link set second up")
     wait_until(lambda: fault(lab) == "", "the fault ends")

@@ -12,7 +12,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from harness import ECHO_PORT, TUN, Lab, assert_echoes, read_greeting, wait_until
+from harness import ECHO_PORT, TUN, Lab, assert_echoes, let_nodes_look, read_greeting, readable, wait_until
+from running_clock import rest
 from strict_host import (
     HOST,
     OWN_PORT,
@@ -152,7 +153,7 @@ def talk_from_a_second_address(lab: Lab) -> Iterator[tuple[socket.socket, socket
         "ip address add 198.18.9.4/16 dev eth0; ip route add 203.0.113.0/24 via 198.18.0.1 src 198.18.9.4",
     )
     try:
-        time.sleep(0.5)
+        let_nodes_look()
         with open_server(lab, V4) as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
             udp.send(b"first")
             server.connect(server.recvfrom(100)[1])
@@ -180,7 +181,7 @@ def test_so_does_one_whose_host_gets_a_newer_address(lab: Lab) -> None:
         server.connect(server.recvfrom(100)[1])
         shell(lab, "ip address add fd00::9104/64 dev eth0 nodad")
         try:
-            time.sleep(0.5)
+            let_nodes_look()
             assert_talk(server, udp)
         finally:
             shell(lab, "ip address delete fd00::9104/64 dev eth0")
@@ -190,7 +191,7 @@ def test_so_does_a_bound_one_that_nat_leads_to_a_second_address(lab: Lab) -> Non
     chain = f"type nat hook prerouting priority dstnat; udp dport {OWN_PORT} dnat to 198.18.9.5;"
     shell(lab, f"ip address add 198.18.9.5/16 dev eth0; nft 'table ip own {{ chain c {{ {chain} }}; }}'")
     try:
-        time.sleep(0.5)
+        let_nodes_look()
         with open_server(lab, V4, "198.18.9.5") as server, lab.connect(V4, UDP, port=OWN_PORT) as udp:
             udp.send(b"first")
             server.connect(server.recvfrom(100)[1])
@@ -236,7 +237,7 @@ def ask_both_addresses(lab: Lab, family: int, port: int, answer: Callable[[], No
         for _ in range(3):
             for address in addresses:
                 asker.sendto(address.encode(), (address, port))
-                time.sleep(0.1)
+                rest(0.1)
             answer()
             answers = {data.decode(): source[0] for data, source in (asker.recvfrom(100) for _ in addresses)}
             if answers != {address: address for address in addresses}:
@@ -392,10 +393,10 @@ def test_a_containers_tcp_server_can_speak_first_after_a_flush_of_nat(lab: Lab) 
         with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
             server.send(b"hello")
             assert tcp.recv(100) == b"hello"
-            time.sleep(0.5)
+            let_nodes_look()
             flush_conntrack(lab)
             server.send(b"state")
-            if not select.select([tcp], [], [], 1)[0]:
+            if not readable([tcp], 1):
                 raise UnheardServerError
             assert tcp.recv(100) == b"state"
 
@@ -423,7 +424,7 @@ def test_busy_tcp_connections_go_on_through_flushes_of_nat(lab: Lab, family: int
                     server.send(b"state")
                     tcp.send(b"move")
                     assert (tcp.recv(100), server.recv(100)) == (b"state", b"move")
-                    time.sleep(0.3)
+                    rest(0.3)
     finally:
         shell(lab, "nft delete table inet own")
 
@@ -442,7 +443,7 @@ def test_a_tcp_server_in_another_zone_can_speak_first_after_a_flush(lab: Lab) ->
 def expect_state_after_a_flush(lab: Lab, tcp: socket.socket, server: socket.socket) -> None:
     flush_conntrack(lab)
     server.send(b"state")
-    if not select.select([tcp], [], [], 2)[0]:
+    if not readable([tcp], 2):
         raise UnheardServerError
 
 
@@ -456,7 +457,7 @@ def test_so_can_one_whose_client_has_a_second_connection_from_its_port(lab: Lab)
         with listener.accept()[0] as server:
             server.send(b"hello")
             assert tcp.recv(100) == b"hello"
-            time.sleep(0.5)
+            let_nodes_look()
             second.connect((lab.vips[V4], PORTS["container"]))
             read_greeting(second)
             expect_state_after_a_flush(lab, tcp, server)
@@ -466,7 +467,7 @@ def test_so_can_one_that_has_been_silent_since_before_its_agent_started(lab: Lab
     with own_container_port(lab, V4, TCP) as listener:
         listener.listen()
         with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
-            time.sleep(0.7)
+            let_nodes_look()
             restart_agent(lab)
             time.sleep(3)
             expect_state_after_a_flush(lab, tcp, server)
@@ -480,7 +481,7 @@ def flushed_connection(lab: Lab) -> Iterator[tuple[socket.socket, socket.socket]
         with lab.connect(V4, port=OWN_PORT) as tcp, listener.accept()[0] as server:
             server.send(b"hello")
             assert tcp.recv(100) == b"hello"
-            time.sleep(0.3)
+            rest(0.3)
             flush_conntrack(lab)
             yield tcp, server
 
@@ -511,7 +512,7 @@ def test_both_ends_first_segments_may_cross_after_a_flush(lab: Lab) -> None:
 def close_after_a_flush(lab: Lab) -> None:
     with flushed_connection(lab) as (tcp, server):
         server.close()
-        if not select.select([tcp], [], [], 2)[0]:
+        if not readable([tcp], 2):
             raise UnheardServerError
         assert tcp.recv(100) == b""
 
@@ -565,11 +566,14 @@ def test_a_wildcard_server_can_speak_first_under_a_new_agent(lab, family, action
     with open_server(lab, family) as server, lab.connect(family, UDP, port=OWN_PORT) as udp:
         udp.send(b"join")
         player = server.recvfrom(100)[1]
+        handovers = lab.handovers()
         filter_before = shell(lab, f"tc filter show dev {TUN} ingress")
         lab.do(action, site=0, backend=0, **({"restart_after_ms": 0} if action == "agent_restart" else {}))
         wait_until(lambda: shell(lab, f"tc filter show dev {TUN} ingress") != filter_before, "a new program")
         wait_until(lambda: server.sendto(b"news", player) and select.select([udp], [], [], 0.1)[0], "news", 2)
         assert udp.recv(100) == b"news"
+    wait_until(lambda: lab.handovers() == handovers + (action == "agent_upgrade"), "the handover")
+    lab.wait_for_agent(0, 0)
     wait_for_hosts(lab, 1)
 
 
@@ -583,13 +587,14 @@ def test_so_can_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
         udp.send(b"join")
         player = server.recvfrom(100)[1]
         for _ in range(2):
-            time.sleep(0.5)
+            let_nodes_look()
             before = shell(lab, f"tc filter show dev {TUN} ingress")
             lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
             wait_until(
                 lambda old=before: shell(lab, f"tc filter show dev {TUN} ingress") != old, "a new program"
             )
-        time.sleep(0.5)
+            lab.wait_for_agent(0, 0)
+        let_nodes_look()
         server.sendto(b"news", player)
         assert udp.recv(100) == b"news"
     wait_for_hosts(lab, 1)

@@ -9,7 +9,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import Lab, read_greeting, wait_until
+from harness import Lab, let_nodes_look, read_greeting, readable, wait_until
 from one_host import (
     HOST,
     SilenceError,
@@ -22,6 +22,7 @@ from one_host import (
     served_or_refused,
     shell,
 )
+from running_clock import Stopwatch, turns
 
 both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
 
@@ -36,9 +37,10 @@ def test_a_game_hosts_firewall_is_noticed(lab: Lab) -> None:
     assert_served(lab)
     with firewall(lab, HOST, "input", "tcp dport 7000 drop"), lab.open(AF_INET) as tcp:
         time.sleep(2)
-        tcp.settimeout(2)
+        stopwatch = Stopwatch()
         with served_or_refused():
             tcp.connect((lab.vips[AF_INET], 7000))
+        assert stopwatch.running_s <= 2
 
 
 def refused_unanswered(lab: Lab) -> int:
@@ -74,11 +76,10 @@ def test_a_game_hosts_firewall_that_drops_udp_is_noticed(lab: Lab, family: int) 
             exchange(udp)
 
 
-def keep_sending(udp: socket.socket, seconds: float) -> None:
+def keep_sending(udp: socket.socket, seconds: float, datagram: bytes = b"move") -> None:
     """It raises any error that comes."""
-    for _ in range(int(seconds * 20)):
-        udp.send(b"move")
-        time.sleep(0.05)
+    for _ in turns(seconds, every_s=0.05):
+        udp.send(datagram)
 
 
 @both_families
@@ -88,7 +89,7 @@ def test_so_is_one_that_begins_to_drop_a_flow_which_goes_on_afterwards(lab: Lab,
             exchange(udp)
         with firewall(lab, HOST, "input", "udp dport 7000 drop"), pytest.raises(ConnectionRefusedError):
             keep_sending(udp, 2)
-        time.sleep(0.5)
+        let_nodes_look()
         udp.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         exchange(udp)
 
@@ -179,7 +180,7 @@ def test_and_in_time_though_its_client_is_far(lab: Lab) -> None:
         with both_ends(lab, AF_INET) as (client, server), firewall(lab, HOST, "input", "tcp dport 7520 drop"):
             server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             with pytest.raises(ConnectionResetError):
-                for _ in range(20):
+                for _ in turns(2, every_s=0):
                     server.send(b"news")
                     time.sleep(0.1)
                     while select.select([client], [], [], 0)[0]:
@@ -207,7 +208,7 @@ def test_a_firewall_before_a_tcp_connections_first_bytes_is_noticed(lab: Lab) ->
             firewall(lab, HOST, "input", "tcp dport 7521 drop"),
         ):
             client.send(b"x")
-            if not select.select([client], [], [], 3)[0]:
+            if not readable([client], 3):
                 raise SilenceError
 
 
@@ -308,9 +309,7 @@ def test_a_firewall_is_noticed_once_the_server_stops_sending(lab: Lab, family: i
     with joined(lab, family, port) as (udp, server), firewall(lab, HOST, "input", "udp dport 7530 drop"):
         stream_beside(bytes(3000), udp, server)
         with pytest.raises(ConnectionRefusedError):
-            for _ in range(40):
-                udp.send(bytes(3000))
-                time.sleep(0.05)
+            keep_sending(udp, 2, bytes(3000))
 
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
@@ -381,8 +380,7 @@ def test_so_is_one_that_reads_ahead_of_a_drop_rule_and_answers(lab: Lab) -> None
 
 
 def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(lab: Lab) -> None:
-    shell(lab, HOST, "ip link delete docker0 || true; ip link delete box || true")
-    container = start_container(lab, 1, 0, published=7001, port=7000)
+    container = fresh_container(lab)
     with lab.open(AF_INET, SOCK_DGRAM, place=container) as server:
         server.bind(("", 7000))
         with lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp:
@@ -397,7 +395,9 @@ def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(l
 def fresh_container(lab: Lab) -> str:
     for command in ("ip link delete docker0", "ip link delete box", "nft delete table inet docker"):
         shell(lab, HOST, f"{command} 2>/dev/null || true")
-    return start_container(lab, 1, 0, published=7001, port=7000)
+    container = start_container(lab, 1, 0, published=7001, port=7000)
+    let_nodes_look()
+    return container
 
 
 def test_so_is_a_silent_container_in_another_zone_that_sees_its_player_masqueraded(lab: Lab) -> None:

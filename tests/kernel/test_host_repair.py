@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 from harness import PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
 from one_host import exchange, firewall
+from running_clock import Stopwatch
 from strict_host import (
     HOST,
     UDP,
@@ -85,6 +86,7 @@ def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
     shell(lab, "ip address add 198.19.9.1/24 dev second", "router")
     shell(lab, "ip link set eth1 up; ip address add 198.19.9.2/24 dev eth1")
     shell(lab, f"ip route add default via 198.19.9.1 table 9; ip rule add from {lab.vips[V4]} table 9")
+    wait_until(lambda: shell(lab, "tc filter show dev eth1 egress"), "the agent's filter")
     with lab.connect(V4) as tcp:
         read_greeting(tcp)
         assert_echoes(tcp, 1 << 20)
@@ -109,10 +111,10 @@ def test_a_host_that_cannot_be_put_right_closes_and_its_players_are_reset(lab, h
     with lab.connect(V6) as tcp:
         read_greeting(tcp)
         shell(lab, harm)
-        harmed_at = time.monotonic()
+        stopwatch = Stopwatch()
         with pytest.raises(ConnectionResetError):
             tcp.recv(1)
-        assert time.monotonic() - harmed_at <= 2
+        assert stopwatch.running_s <= 2
     status = agent_status(lab)
     assert not status["ready"]
     assert reason in status["fault"]
@@ -124,12 +126,8 @@ def test_a_host_that_cannot_be_put_right_closes_and_its_players_are_reset(lab, h
 
 
 def stop_agent(lab: Lab) -> None:
-    def has_gone() -> bool:
-        return "NO-CARRIER" in shell(lab, f"ip link show {TUN}")
-
-    if not has_gone():
-        lab.do("agent_restart", site=0, backend=0, restart_after_ms=600_000)
-    wait_until(has_gone, "the agent has gone")
+    if "NO-CARRIER" not in shell(lab, f"ip link show {TUN}"):
+        lab.take_agent_away(0, 0, for_ms=600_000)
 
 
 DROP_BY_POLICY = "policy drop; meta l4proto != udp accept; udp dport != 7000 accept"

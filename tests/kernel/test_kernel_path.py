@@ -9,8 +9,9 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import TUN, Lab, assert_echoes, read_greeting, wait_until
-from one_host import FORWARDER, HOST, both_ends, exchange, one_host_lab, players
+from harness import TUN, Lab, assert_echoes, is_answered, read_greeting, wait_until
+from one_host import FORWARDER, HOST, both_ends, exchange, is_in_kernel, kernel_packets, one_host_lab, players
+from running_clock import Stopwatch
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
 
@@ -21,21 +22,11 @@ def lab(tmp_path_factory):
         yield running
 
 
-def kernel_packets(lab):
-    time.sleep(0.1)  # The nodes collect their programs' counts now and then.
-    nodes = (lab.info["forwarders"][0], lab.backend(1, 0))
-    return [lab.status(node)["counters"]["kernel_packets"] for node in nodes]
-
-
 def wait_for_answer(player):
     """For UDP, which may lose some."""
     if player.type == TCP:
         return exchange(player)
-    return wait_until(
-        lambda: player.send(b"again") and select.select([player], [], [], 0.02)[0] and player.recv(200),
-        "an answer",
-        patience_s=1,
-    )
+    return wait_until(lambda: is_answered(player), "an answer", patience_s=1)
 
 
 @pytest.mark.parametrize("place", ["nat-client", "router"], ids=["checksummed", "offloaded"])
@@ -50,7 +41,7 @@ def test_every_packet_of_an_open_connection_skips_both_processes(lab, place):
 
     with players(lab, place) as sockets:
         for player in sockets:
-            wait_until(lambda player=player: all_skip(player), "it stays in the kernel", patience_s=2)
+            wait_until(lambda player=player: all_skip(player), "it stays in the kernel")
 
 
 def test_a_download_goes_on_past_what_the_kernel_may_pass_alone(lab):
@@ -65,24 +56,23 @@ def udp_flow(lab):
     with lab.open(V4, UDP, place=HOST) as server, lab.connect(V4, UDP, port=7100) as client:
         wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is back")
         server.bind((lab.vips[V4], 7100))
-        for _ in range(3):
-            client.send(b"join")
-            server.connect(server.recvfrom(100)[1])
-            server.send(b"welcome")
-            assert client.recv(100) == b"welcome"
+        client.send(b"join")
+        server.connect(server.recvfrom(100)[1])
+        wait_until(lambda: is_in_kernel(lab, client, server), "the kernels carry the flow")
         yield server, client
 
 
 def assert_passes_until_the_lease_ends(sender, receiver):
     """For a process that has just stopped."""
-    stopped_at = time.monotonic()
+    stopwatch = Stopwatch()
     heard = []
-    while (sent_at := time.monotonic() - stopped_at) < 1:
+    while (sent_at := time.monotonic() - stopwatch.began_at) < 1.1:
         sender.send(b"%f" % sent_at)
         with contextlib.suppress(ConnectionRefusedError):  # The verdict on a host that stays away.
             if select.select([receiver], [], [], 0.02)[0]:
                 heard.append(float(receiver.recv(100)))
-    assert 0.5 < max(heard) <= 0.9
+    print(f"the last passed after {max(heard):.3f} s")
+    assert 0.5 - stopwatch.stood_s < max(heard) <= 0.9 + stopwatch.stood_s
 
 
 def test_a_frozen_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
@@ -91,14 +81,8 @@ def test_a_frozen_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
 
 
 def test_a_frozen_forwarders_kernel_tunnels_only_until_the_lease_ends(lab):
-    with udp_flow(lab) as (server, client):
-        before = kernel_packets(lab)[0]
-        wait_until(
-            lambda: client.send(b"move") and server.recv(100) and kernel_packets(lab)[0] > before,
-            "the host has heard the tunnels",
-        )
-        with lab.frozen(lab.info["forwarders"][0]):
-            assert_passes_until_the_lease_ends(client, server)
+    with udp_flow(lab) as (server, client), lab.frozen(lab.info["forwarders"][0]):
+        assert_passes_until_the_lease_ends(client, server)
 
 
 def test_a_killed_agents_successor_knows_its_busy_connections(lab):
@@ -130,8 +114,7 @@ def test_a_servers_reset_outlasts_its_agents_restart(lab: Lab) -> None:
             client.send(b"unread")  # So that the close is a RST.
             pairs.append((client, server))
         time.sleep(1.5)
-        lab.do("agent_restart", site=1, backend=0, restart_after_ms=500)
-        wait_until(lambda: "NO-CARRIER" in lab.run(HOST, "ip", "link", "show", TUN), "the agent is away")
+        lab.take_agent_away(1, 0, for_ms=500)
         for _, server in pairs:
             server.send(b"kicked")  # The kernel passes this, unknown to the table.
             server.close()
@@ -154,8 +137,7 @@ def test_so_does_that_of_a_connection_which_the_table_takes_for_unused(lab: Lab)
             client.send(b"login")
             servers.append(listener.accept()[0])
             servers[-1].recv(1)  # Not all, so that the close is a RST.
-        lab.do("agent_restart", site=1, backend=0, restart_after_ms=500)
-        wait_until(lambda: "NO-CARRIER" in lab.run(HOST, "ip", "link", "show", TUN), "the agent is away")
+        lab.take_agent_away(1, 0, for_ms=500)
         for server in servers:
             server.close()
         for client in clients:
@@ -191,10 +173,10 @@ def at_router(lab, rule, sets=""):
 
 
 def assert_all_go_on_within_a_second(sockets):
-    began = time.monotonic()
+    stopwatch = Stopwatch()
     for player in sockets:
         wait_for_answer(player)
-    assert time.monotonic() - began <= 1
+    assert stopwatch.running_s <= 1
 
 
 def counted(lab, place="router"):

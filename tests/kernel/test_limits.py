@@ -12,7 +12,16 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+from harness import (
+    ECHO_PORT,
+    PROGRAM,
+    SMALLEST_TOPOLOGY,
+    BgpLab,
+    Lab,
+    assert_echoes,
+    read_greeting,
+    wait_until,
+)
 
 TABLE = 600
 NOISY, BLOCKED, OTHER = "203.0.113.66", "203.0.113.130", "203.0.113.7"
@@ -26,7 +35,7 @@ TCP, UDP = socket.SOCK_STREAM, socket.SOCK_DGRAM
 def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     """The site that is to be lost takes players, and no connection's server is there."""
     topology = f"{SMALLEST_TOPOLOGY}max_flows_per_forwarder = {TABLE}\n"
-    with Lab(tmp_path_factory.mktemp("limits"), "--bgp", topology=topology) as made:
+    with BgpLab(tmp_path_factory.mktemp("limits"), topology) as made:
         made.serve_echo([(site, 0) for site in range(3)])
         made.do("backend_drain", site=LOST_SITE, backend=0)
 
@@ -156,6 +165,7 @@ def test_hosts_count_and_sample_the_packets_that_stay_in_their_kernels(lab: Lab)
     wait_until(is_named_from_the_kernel, "top names the player")
     before = volumes()
     play()
+    wait_until(lambda: min(map(operator.sub, volumes(), before)) >= 100, "the kernels' counts are collected")
     assert list(map(operator.sub, volumes(), before)) == [100, 30_000, 100, 30_000]
 
 
@@ -194,8 +204,10 @@ def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:
     flows = admitted(lab, BLOCKED, UDP, 8) + admitted(lab, BLOCKED6, UDP, 8)
     servers = list(map(ask_who, flows))
     noisy = [player for _ in range(TABLE) if (player := join(lab, NOISY))]
+    print(f"the noisy address got {len(noisy)} connections")
     assert TABLE * 3 // 4 < len(noisy) <= TABLE * 5 // 6
-    assert f"is nearly full. {NOISY}/32 has about" in operate(lab, "status").stdout
+    warning = f"is nearly full. {NOISY}/32 has about"
+    wait_until(lambda: warning in operate(lab, "status").stdout, "the status names it")
 
     change_blocks(lab, "add", "203.0.113.128/25")
     change_blocks(lab, "add", "2001:db8:1::/64")

@@ -12,7 +12,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import PROGRAM, TUN, Lab, processes_that_mention, wait_until
+from harness import PROGRAM, TUN, Lab, let_nodes_look, processes_that_mention, wait_until
 from one_host import (
     FORWARDER,
     HOST,
@@ -21,6 +21,7 @@ from one_host import (
     one_host_lab,
     shell,
 )
+from running_clock import rest
 
 both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
 
@@ -76,7 +77,7 @@ def test_so_is_its_successor_though_it_has_another_gateway(lab: Lab) -> None:
         before = lab.handovers()
         lab.do("forwarder_upgrade", site=0, forwarder=0)
         wait_until(lambda: lab.handovers() > before, "the handover")
-        time.sleep(1.5)  # It has looked for itself by then.
+        rest(1.5)  # It has looked for itself by then.
         assert "no default route" in forwarder_status(lab)["fault"]
         assert announced(lab) == {200}
     finally:
@@ -141,7 +142,7 @@ def test_a_joined_datagram_that_fits_every_device_is_not_split(lab: Lab) -> None
 def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> None:
     shell(lab, HOST, "ip link add narrow up mtu 1280 type veth")
     with firewall(lab, HOST, "input", "exthdr frag exists drop"), lab.connect(AF_INET6, SOCK_DGRAM) as udp:
-        time.sleep(0.5)
+        let_nodes_look()
         udp.send(data := os.urandom(1400))
         assert udp.recv(2000) == data
     shell(lab, HOST, "ip link delete narrow")

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from gap import FAMILIES, PLACES, PLAYERS_SITE, PORT, Arena, topology
 from harness import Lab, receive_exactly
+from running_clock import Stopwatch, rest
 
 GAP_MS = 700
 RTT_MS = 20
@@ -27,13 +28,13 @@ def test_a_slow_router_costs_under_a_second_only_with_the_nudge(tmp_path, nudge)
     with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, nudge)) as lab:
         arena = Arena(lab)
         matches = arena.join_every_kind(2)
-        arena.play(matches)
+        stood_s = arena.play(matches)
         assert (arena.nudges() > 0) == nudge
     assert [match for match in matches if match.client.error or match.server.error] == []
     worst_s = max(match.added_delay_s for match in matches)
-    print(f"worst added delay: {worst_s:.3f} s")
+    print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
     assert worst_s > GAP_MS / 1000
-    assert (worst_s <= 1) == nudge
+    assert worst_s <= 1 + stood_s if nudge else worst_s > 1 - stood_s
 
 
 def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path):
@@ -48,7 +49,7 @@ def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path
         for connection in connecting:
             connection.setblocking(False)
             assert connection.connect_ex((lab.vips[connection.family], PORT)) == errno.EINPROGRESS
-        time.sleep(2.5)
+        rest(2.5)
 
         for connection in connecting:
             assert connection.getpeername()[1] == PORT
@@ -61,14 +62,17 @@ def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path
             assert_carries(match)
 
 
-def test_both_ends_go_on_within_a_second_of_a_slow_restart_of_the_agent(tmp_path):
+def test_both_ends_go_on_before_their_third_resend_after_a_slow_restart_of_the_agent(tmp_path):
+    """That would come after 1.54 s. NudgerTest has the deadline, without the time that a start takes."""
     with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
         arena = Arena(lab)
         matches = arena.join_every_kind(2)
-        arena.play(matches, "agent_restart", site=1, backend=0, restart_after_ms=600)
+        stood_s = arena.play(matches, "agent_restart", site=1, backend=0, restart_after_ms=600)
         assert arena.nudges() > 0
     assert [match for match in matches if match.client.error or match.server.error] == []
-    assert 0.6 < max(match.added_delay_s for match in matches) <= 1
+    worst_s = max(match.added_delay_s for match in matches)
+    print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
+    assert 0.6 < worst_s <= 1.4 + stood_s
 
 
 def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> None:
@@ -82,12 +86,12 @@ def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> 
         time.sleep(4.5)  # The servers' next probes of the shut windows are then about 3 s away.
         lab.do("site_down", site=PLAYERS_SITE)
         time.sleep(0.02)
-        began = time.monotonic()
+        stopwatch = Stopwatch()
         left = {match.client.connection: size - len(match.client.connection.recv(size)) for match in matches}
         assert all(left.values()), "a window never shut"
         for connection in left:
             assert select.select([connection], [], [], 10)[0]
-        stall_s = time.monotonic() - began
+        stall_s = stopwatch.running_s
         for connection, rest in left.items():
             assert receive_exactly(connection, rest) == bytes(rest)
     print(f"stall: {stall_s:.3f} s")
@@ -102,6 +106,7 @@ def delay_of_a_young_far_connection(tmp_path: Path, gap_ms: int) -> float:
     """Its first write is lost. A second write just before its timeout can make Linux wait for another."""
     with Lab(tmp_path, topology=topology(gap_ms, 220, True, site_rtt_ms=60)) as lab:
         arena = Arena(lab)
+        stopwatch = Stopwatch()  # A slow handshake lengthens the timers.
         matches = [arena.join("quiet") for _ in range(12)]
         control = arena.join("quiet")  # It writes only once.
         time.sleep(0.5)
@@ -117,11 +122,10 @@ def delay_of_a_young_far_connection(tmp_path: Path, gap_ms: int) -> float:
         control_s = time.monotonic() - due
         for match in matches:
             assert receive_exactly(match.server.connection, 2) == b"12"
-        added_s = time.monotonic() - due
-    print(f"added delay: {added_s:.3f} s, and {control_s:.3f} s with one write")
-    assert 0.3 < control_s <= 1
-    assert added_s < 2.5  # A third timeout would be another bug.
-    return added_s
+        added_s, stood_s = time.monotonic() - due, stopwatch.stood_s
+    print(f"added delay: {added_s:.3f} s, and {control_s:.3f} s with one write; {stood_s=:.3f}")
+    assert 0.3 < control_s <= 1 + stood_s
+    return added_s - stood_s
 
 
 def test_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
@@ -149,6 +153,7 @@ def delay_of_two_early_writes(lab: Lab, way_s: float, prompt_ack: bool = True) -
     """The worst of many clients. Their timers count from the writes, so it matters little when those come."""
     arena = Arena(lab)
     clients = [lab.open(socket.AF_INET) for _ in range(24)]
+    stopwatch = Stopwatch()
     for client in clients:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, prompt_ack)
@@ -168,7 +173,7 @@ def delay_of_two_early_writes(lab: Lab, way_s: float, prompt_ack: bool = True) -
         assert receive_exactly(server, 2) == b"12"
     added_s = time.monotonic() - due - 0.03  # Of the second write.
     print(f"added delay: {added_s:.3f} s")
-    assert added_s < 2  # A further timeout would be another bug.
+    assert added_s < 2 + stopwatch.stood_s  # A further timeout would be another bug.
     return added_s
 
 

@@ -13,17 +13,20 @@ from harness import (
     BACKENDS,
     PROGRAM,
     TUN,
+    BgpLab,
     Lab,
     assert_echoes,
+    let_nodes_look,
     processes_that_mention,
     read_greeting,
     wait_until,
 )
+from running_clock import Stopwatch, rest
 
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory):
-    with Lab(tmp_path_factory.mktemp("operation"), "--bgp") as running:
+    with BgpLab(tmp_path_factory.mktemp("operation")) as running:
         running.servers = running.serve_echo()
         yield running
 
@@ -99,7 +102,7 @@ def test_no_drain_counts_on_a_site_whose_filter_drops_its_route(lab: Lab) -> Non
     try:
         replace_in_filters("accept;", "reject;")
         wait_until(lambda: next_hops(lab) == forwarders(lab) - forwarders(lab, 0), "the routes have gone")
-        time.sleep(1)
+        rest(1)
         for name in others[:-1]:
             assert site_command(lab, "drain", name) == ""
         assert "BIRD exports no route" in site_command(lab, "drain", others[-1])
@@ -125,7 +128,7 @@ def test_a_site_with_no_bgp_session_takes_no_players(lab: Lab) -> None:
         for number in range(2):
             lab.do("forwarder_upgrade", site=0, forwarder=number)
         wait_until(lambda: lab.handovers() == before + 2, "the handovers")
-        time.sleep(0.5)
+        let_nodes_look()
         assert all("BGP" in one["fault"] for one in lab.forwarder_statuses(0))
         for name in others[:-1]:
             assert site("drain", name) == ""
@@ -161,16 +164,18 @@ def test_a_server_sees_no_error_while_its_agent_is_away(lab, family):
         with lab.open(family, socket.SOCK_DGRAM, place=place) as sender:
             sender.bind((lab.vips[family], 0))
             sender.connect((tcp.getsockname()[0], 9999))
-            # The TCP server's goes last: it is the one that must be seen away, and whose return is awaited.
+            # The TCP server's goes last, since it must be away for what follows.
             last = (server["site"], server["number"])
-            for site, backend in [*({tuple(json.loads(before).values())[:2]} - {last}), last]:
-                lab.do("agent_restart", site=site, backend=backend, restart_after_ms=500)
-            wait_until(lambda: "NO-CARRIER" in lab.run(place, "ip", "link", "show", TUN), "the agent is away")
+            hosts = [*({tuple(json.loads(before).values())[:2]} - {last}), last]
+            for host in hosts:
+                lab.take_agent_away(*host, for_ms=500)
             for _ in range(10):
                 sender.send(b"state")
                 time.sleep(0.01)
         assert_echoes(tcp, 100_000)
-        time.sleep(0.2)
+        for host in hosts:
+            lab.wait_for_agent(*host)
+        rest(0.2)
         udp.send(b"who")
         assert udp.recv(1000) == before
     assert [server.poll() for server in lab.servers] == [None] * len(BACKENDS)
@@ -180,11 +185,11 @@ def test_a_host_that_reboots_resets_its_silent_client_and_serves_again(lab):
     with lab.connect(socket.AF_INET) as tcp:
         server = read_greeting(tcp)
         backend = (server["site"], server["number"])
-        crashed_at = time.monotonic()
+        stopwatch = Stopwatch()
         lab.do("backend_crash", site=backend[0], backend=backend[1], restart_after_ms=100)
         with pytest.raises(ConnectionResetError):
             tcp.recv(1)
-        assert time.monotonic() - crashed_at <= 2
+        assert stopwatch.running_s <= 2
     lab.servers[BACKENDS.index(backend)] = lab.serve_echo([backend])[0]
 
     def reaches_it():

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 import pytest
 from harness import Lab, wait_until
-from one_host import HOST, one_host_lab
+from one_host import HOST, is_in_kernel, one_host_lab
 
 SO_RCVBUFFORCE = 33
 SHORT, LONG, FRAGMENTED = 100, 1400, 4000
@@ -18,21 +18,6 @@ Ends = tuple[socket.socket, socket.socket]
 def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     with one_host_lab(tmp_path_factory.mktemp("order")) as running:
         yield running
-
-
-def kernel_packets(lab: Lab) -> list[int]:
-    time.sleep(0.1)  # The nodes collect their programs' counts now and then.
-    nodes = (lab.info["forwarders"][0], lab.backend(1, 0))
-    return [lab.status(node)["counters"]["kernel_packets"] for node in nodes]
-
-
-def is_in_kernel(lab: Lab, client: socket.socket, server: socket.socket) -> bool:
-    before = kernel_packets(lab)
-    for sender, receiver in [(client, server), (server, client)] * 5:
-        sender.send(b"on")
-        assert receiver.recv(9) == b"on"
-    forwarder, host = (b - a for a, b in zip(before, kernel_packets(lab), strict=True))
-    return forwarder == 5 and host == 10
 
 
 @contextlib.contextmanager

@@ -6,7 +6,16 @@ import socket
 import time
 
 import pytest
-from harness import BACKENDS, ECHO_PORT, TUN, Lab, assert_echoes, read_greeting, receive_exactly, wait_until
+from harness import (
+    BACKENDS,
+    ECHO_PORT,
+    TUN,
+    BgpLab,
+    assert_echoes,
+    read_greeting,
+    receive_exactly,
+    wait_until,
+)
 from scapy.layers.inet import IP, TCP, UDP, fragment
 from scapy.layers.inet6 import IPv6, IPv6ExtHdrFragment, fragment6
 
@@ -22,7 +31,7 @@ PADDING_HEADER = bytes([0, 0, 1, 4, 0, 0, 0, 0])
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory):
-    with Lab(tmp_path_factory.mktemp("packets"), "--bgp") as running:
+    with BgpLab(tmp_path_factory.mktemp("packets")) as running:
         for site, number in BACKENDS:
             # Hosts behind one address must share the key of their Fast Open cookies.
             settings = ["net.ipv4.tcp_fastopen=3", "net.ipv4.tcp_fastopen_key=1-2-3-4"]
@@ -121,6 +130,7 @@ def test_the_gate_sees_every_segment_and_the_kernel_far_fewer(lab, family):
         delivered, replied, written, read = (
             b - a for a, b in zip(before, passages(lab, server), strict=True)
         )
+    print(f"{delivered=} {written=} {replied=} {read=}")
     assert min(delivered, replied) > size / 1500
     assert written < delivered / 2
     assert read < replied / 2

@@ -1,5 +1,6 @@
 """Real QUIC clients keep their downloads through a change of address, a site's loss, and both at once."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -7,7 +8,7 @@ from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
-from harness import ECHO_PORT, HERE, PROGRAM, SMALLEST_TOPOLOGY, Lab, wait_until
+from harness import ECHO_PORT, HERE, PROGRAM, SMALLEST_TOPOLOGY, BgpLab, Lab, wait_until
 
 QUIC_PORT = 4433
 LOST_SITE = 2
@@ -51,6 +52,7 @@ def prepare(lab: Lab, folder: Path) -> None:
     lab.do("backend_drain", site=LOST_SITE, backend=0)
     lab.run("router", PROGRAM, "service", "apply", services, "--config", lab.info["config"])
     script = f"""cc -shared -fPIC {HERE}/server_id_shim.c -o shim.so
+        cc -shared -fPIC {HERE}/fresh_ports_shim.c -o ports.so
         openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes \\
             -keyout key -out cert -subj /CN=game"""
     subprocess.run(["sh", "-ec", script], cwd=folder, check=True, capture_output=True)
@@ -76,10 +78,13 @@ def prepare(lab: Lab, folder: Path) -> None:
 
 
 class Download:
+    first_ports = itertools.count(20_000, 10)
+
     def __init__(self, lab: Lab, folder: Path, *options: str) -> None:
         folder.mkdir()
         self.file = folder / "file"
-        client = ["gtlsclient", "-q", "--timeout=10s", "--exit-on-all-streams-close", f"--download={folder}"]
+        client = ["env", f"LD_PRELOAD={folder.parent}/ports.so", f"FIRST_PORT={next(self.first_ports)}"]
+        client += ["gtlsclient", "-q", "--timeout=10s", "--exit-on-all-streams-close", f"--download={folder}"]
         self.client = lab.start(
             "nat-client", *client, *SLOWLY, *options, lab.vips[AF_INET], QUIC_PORT, "https://game/file"
         )
@@ -114,7 +119,7 @@ def check_a_stranger_in_the_kernel(lab: Lab, family: int) -> None:
 
 def test_downloads_go_on(tmp_path: Path) -> None:
     topology = SMALLEST_TOPOLOGY.replace("client_rtt_ms = 2", "client_rtt_ms = 20")
-    with Lab(tmp_path, "--bgp", topology=topology) as lab:
+    with BgpLab(tmp_path, topology) as lab:
         prepare(lab, tmp_path)
         lab.serve_echo([(0, 0)])
         for family in (AF_INET, AF_INET6):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import CONVERGENCE_MS, HERE, PROGRAM, TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+from running_clock import Stopwatch, rest
 
 LINE = """
 [topology]
@@ -49,7 +50,7 @@ def test_nearest_spills_to_the_next_site(tmp_path: Path) -> None:
 
 def test_players_reach_the_server_that_claimed_their_port(tmp_path: Path) -> None:
     def join() -> tuple[list[socket.socket], set[tuple[int, int]]]:
-        time.sleep(1)
+        rest(1)
         players = [lab.connect(family) for family in [socket.AF_INET, socket.AF_INET6] * 8]
         return players, {(who["site"], who["number"]) for who in map(read_greeting, players)}
 
@@ -75,11 +76,11 @@ def test_players_reach_the_server_that_claimed_their_port(tmp_path: Path) -> Non
         lab.do("site_down", site=3)
         for player in first_match:
             assert_echoes(player, 1000)
-        time.sleep(1)
-        asked_at = time.monotonic()
+        rest(1)
+        stopwatch = Stopwatch()
         with pytest.raises(ConnectionRefusedError):
             lab.connect(socket.AF_INET)
-        assert time.monotonic() - asked_at < 2
+        assert stopwatch.running_s < 2
 
 
 def test_an_address_keeps_its_server_while_others_come_and_go(tmp_path: Path) -> None:

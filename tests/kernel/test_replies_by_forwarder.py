@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM
 
 import pytest
-from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, receive_exactly, wait_until
+from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, is_answered, receive_exactly, wait_until
 from one_host import (
     HOST,
     assert_refused,
@@ -162,16 +162,9 @@ def test_a_forged_or_old_tunnel_is_not_sent_on(lab: Lab) -> None:
 
 
 def answers(player: socket.socket) -> bool:
-    """A UDP player tries for a moment, and skips the answers to earlier tries."""
-    player.settimeout(10 if player.type == SOCK_STREAM else 0.1)
-    player.send(data := os.urandom(9))
-    try:
-        while player.recv(99) != data:
-            assert player.type == SOCK_DGRAM
-    except TimeoutError:
-        return False
-    finally:
-        player.settimeout(10)
+    if player.type == SOCK_DGRAM:
+        return is_answered(player)
+    exchange(player)
     return True
 
 

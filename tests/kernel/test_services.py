@@ -11,7 +11,7 @@ from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM, socket
 
 import pytest
-from harness import HERE, PROGRAM, SMALLEST_TOPOLOGY, TUN, Lab, read_greeting, wait_until
+from harness import HERE, PROGRAM, SMALLEST_TOPOLOGY, TUN, BgpLab, Lab, read_greeting, wait_until
 from one_host import exchange
 
 CHAT_PORT = 7100
@@ -123,7 +123,7 @@ def restart_without_etcd(lab: Lab, talkers: list[socket]) -> None:
 
 
 def test_services_change_under_players_and_through_a_sites_loss(tmp_path: Path) -> None:
-    with Lab(tmp_path, "--bgp", topology=SMALLEST_TOPOLOGY) as lab:
+    with BgpLab(tmp_path, SMALLEST_TOPOLOGY) as lab:
         lab.serve_echo([(site, 0) for site in range(3)])
         game = service("game", [lab.vips[AF_INET]], 7000)
         chat = service("chat", [lab.vips[AF_INET6]], CHAT_PORT)

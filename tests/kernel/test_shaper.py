@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
-from harness import Lab
+from harness import Lab, let_nodes_look
 from one_host import (
     HOST,
     both_ends,
@@ -161,7 +161,7 @@ def test_a_firewall_behind_a_shaper_is_noticed(lab: Lab) -> None:
         firewall(lab, HOST, "input", "udp dport 7000 drop"),
         lab.connect(AF_INET, SOCK_DGRAM) as udp,
     ):
-        time.sleep(0.5)  # The agent has yet to find the shaper.
+        let_nodes_look()  # The agent has yet to find the shaper.
         udp.settimeout(2)
         with pytest.raises(ConnectionRefusedError):
             exchange(udp)

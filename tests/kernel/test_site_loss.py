@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from containers import start_container
-from harness import BACKENDS, ECHO_PORT, SITES, TOPOLOGY, Lab, read_greeting
+from harness import BACKENDS, ECHO_PORT, SITES, TOPOLOGY, BgpLab, Lab, read_greeting
+from running_clock import Stopwatch
 from source_checks import at_switch, no_anycast_source
 
 LOST_SITE = 1
@@ -88,6 +89,8 @@ async def lose_site(lab, players, newcomers, captures):
     await asyncio.to_thread(lab.do, "backend_weight", site=3, backend=1, weight=300)
     await asyncio.to_thread(lab.do, "backend_add", site=3)
     captures[3, 2] = await asyncio.to_thread(start_capture, lab, 3, 2)
+    if isinstance(lab, BgpLab):
+        await asyncio.to_thread(lab.use_shipped_bfd, LOST_SITE)
     lost_at = time.monotonic()
     await asyncio.to_thread(lab.do, "site_down", site=LOST_SITE)
     arrivals = asyncio.gather(*(arrive(new, lab.vips[new.family], n / 50) for n, new in enumerate(newcomers)))
@@ -119,11 +122,11 @@ def clients_in(capture):
 @pytest.fixture(scope="module", params=["simulated", "bgp", "source_checks"])
 def loss(request, tmp_path_factory):
     """Each site has one server on its host and one in a container."""
-    flags = [] if request.param == "simulated" else ["--bgp"]
+    has_bgp = request.param != "simulated"
     is_checked = request.param == "source_checks"
     topology = TOPOLOGY + ('replies = "forwarder"' if is_checked else "")
     with (
-        Lab(tmp_path_factory.mktemp("loss"), *flags, topology=topology) as lab,
+        (BgpLab if has_bgp else Lab)(tmp_path_factory.mktemp("loss"), topology=topology) as lab,
         contextlib.ExitStack() as stack,
     ):
         if is_checked:
@@ -139,41 +142,43 @@ def loss(request, tmp_path_factory):
         carried = sum(status["counters"]["player_packets"] for status in lab.forwarder_statuses(LOST_SITE))
         assert carried > len(players) // 10, "the site that is to be lost must be carrying players"
         newcomers = [lab.open(family) for family in [socket.AF_INET, socket.AF_INET6] * 30]
+        stopwatch = Stopwatch()
         lost_at, waits_s = asyncio.run(lose_site(lab, players, newcomers, captures))
-        for role in ["backends", "forwarders"] if flags else ["backends"]:
+        stood_s = stopwatch.stood_s
+        for role in ["backends", "forwarders"] if has_bgp else ["backends"]:
             assert kernel_packets(lab, role) > len(players), "the kernel must be carrying players"
-    return players, lost_at, captures, waits_s
+    return players, lost_at, captures, waits_s, stood_s
 
 
 def test_connections_whose_server_lives_go_on_within_a_second(loss):
-    players, *_ = loss
+    players, *_, stood_s = loss
     survivors = [player for player in players if player.server["site"] != LOST_SITE]
     assert {(p.kind, p.server["number"]) for p in survivors} == set(itertools.product(KINDS, [0, 1]))
     assert [player for player in survivors if player.reset_at] == []
     added_s = [max(p.round_trips_s) - min(p.round_trips_s) for p in survivors if p.round_trips_s]
-    print(f"worst added delay: {max(added_s):.3f} s")
-    assert max(added_s) <= 1
+    print(f"worst added delay: {max(added_s):.3f} s; the machine stood for {stood_s:.3f} s")
+    assert max(added_s) <= 1 + stood_s
     assert max(added_s) > 0.05, "the loss must have been felt"
 
 
 def test_connections_whose_server_died_are_reset_within_two_seconds(loss):
-    players, lost_at, *_ = loss
+    players, lost_at, *_, stood_s = loss
     doomed = [player for player in players if player.server["site"] == LOST_SITE]
     assert {player.kind for player in doomed} == set(KINDS)
     assert [player.kind for player in doomed if not player.reset_at] == []
     resets_s = [player.reset_at - lost_at for player in doomed]
     print(f"resets: {min(resets_s):.3f} to {max(resets_s):.3f} s")
-    assert 0 < min(resets_s) <= max(resets_s) <= 2
+    assert 0 < min(resets_s) <= max(resets_s) <= 2 + stood_s
 
 
 def test_new_connections_are_answered_within_two_seconds(loss):
-    *_, waits_s = loss
+    *_, waits_s, stood_s = loss
     print(f"slowest answer: {max(waits_s):.3f} s")
-    assert max(waits_s) <= 2
+    assert max(waits_s) <= 2 + stood_s
 
 
 def test_each_connection_was_captured_on_its_own_host_only(loss):
-    players, _, captures, _ = loss
+    players, _, captures, *_ = loss
     seen = collections.defaultdict(list)
     for backend, capture in captures.items():
         for client in clients_in(capture):

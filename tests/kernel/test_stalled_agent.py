@@ -1,13 +1,13 @@
 """An agent that is silent on a live machine keeps its players, since its kernel answers for it."""
 
 import select
-import time
 from collections.abc import Iterator
 from socket import socket
 
 import pytest
-from harness import Lab
+from harness import Lab, readable
 from one_host import HOST, exchange, firewall, one_host_lab, players
+from running_clock import Stopwatch
 
 
 @pytest.fixture(scope="module")
@@ -17,9 +17,9 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
 
 
 def assert_reset_within(sockets: list[socket], seconds: float) -> None:
-    end = time.monotonic() + seconds
+    stopwatch = Stopwatch()
     for player in sockets:
-        assert select.select([player], [], [], max(end - time.monotonic(), 0))[0], "it was not reset in time"
+        assert readable([player], seconds - stopwatch.running_s), "it was not reset in time"
         with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
             player.recv(1)
 

@@ -14,7 +14,17 @@ from pathlib import Path
 
 import pytest
 from containers import add_container
-from harness import ECHO_PORT, PROGRAM, Lab, assert_echoes, processes_that_mention, read_greeting, wait_until
+from harness import (
+    ECHO_PORT,
+    PROGRAM,
+    Lab,
+    assert_echoes,
+    let_nodes_look,
+    processes_that_mention,
+    read_greeting,
+    wait_until,
+)
+from running_clock import rest
 from strict_host import (
     HOST,
     TCP,
@@ -72,7 +82,7 @@ def backend_target(lab: Lab, targets: list[str]) -> Iterator[None]:
         config.write_text(text)
         for process in processes_that_mention(str(config)):
             os.kill(process, signal.SIGHUP)
-        time.sleep(0.5)
+        let_nodes_look()
 
     reload(before.replace("[[backend]]\n", f"[[backend]]\ntarget = {json.dumps(targets)}\n"))
     try:
@@ -203,7 +213,7 @@ def test_a_containers_server_learns_of_a_narrow_path(lab: Lab, family: int, port
 def test_a_player_learns_of_a_narrow_link_to_its_target(lab: Lab) -> None:
     claim(lab, 7316, at(2))
     shell(lab, "ip link set docker0 mtu 1400")
-    time.sleep(0.3)
+    let_nodes_look()
     try:
         with listen(lab, V6, UDP) as server, lab.connect(V6, UDP, port=7316) as udp:
             with pytest.raises(OSError, match="too long"):
@@ -213,6 +223,7 @@ def test_a_player_learns_of_a_narrow_link_to_its_target(lab: Lab) -> None:
     finally:
         shell(lab, "ip link set docker0 mtu 1500")
         shell(lab, "ip -6 route flush cache", "client")
+        let_nodes_look()
 
 
 def test_the_hosts_firewall_sees_a_targets_players(lab: Lab) -> None:
@@ -261,7 +272,7 @@ def test_open_connections_stay_when_their_port_gets_another_target(lab: Lab) -> 
             claim(lab, 7307, at(2, port))
             sessions.append(stack.enter_context(joined(lab, V4, TCP, 7307, BOX, port)))
         ask_agent(lab, "release", 7307)
-        time.sleep(0.5)
+        let_nodes_look()
         talk_through_trouble(lab, sessions)
 
 
@@ -270,7 +281,7 @@ def test_so_do_those_of_the_hosts_own_server_when_its_port_gets_one(lab: Lab) ->
         sessions = every_kind(stack, lab, 7317, HOST, 7317)
         claim(lab, 7317, at(2))
         sessions += every_kind(stack, lab, 7317)
-        time.sleep(0.5)
+        let_nodes_look()
         talk_through_trouble(lab, sessions)
 
 
@@ -313,7 +324,7 @@ def test_its_first_segment_and_its_clients_may_cross_after_a_flush(lab: Lab) -> 
         joined(lab, V4, TCP, 7312, HOST) as (player, server),
     ):
         talk(player, server)
-        time.sleep(0.3)
+        rest(0.3)
         shell(lab, f"nft 'table netdev late {{ chain c {{ {late} }}; }}'")
         flush_conntrack(lab)
         server.send(b"state")
@@ -328,7 +339,7 @@ def test_a_client_can_close_its_half_after_a_flush(lab: Lab, place: str) -> None
     rule = f"dnat ip to {at(2)[0]}" if place == BOX else f"redirect to {INNER_PORT}"
     with nat_rules(lab, f"tcp dport 7313 {rule}"), joined(lab, V4, TCP, 7313, place) as (player, server):
         talk(player, server)
-        time.sleep(0.3)
+        rest(0.3)
         flush_conntrack(lab)
         player.shutdown(socket.SHUT_WR)
         assert server.recv(10) == b""

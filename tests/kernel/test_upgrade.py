@@ -5,7 +5,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BACKENDS, SITES, Lab, assert_echoes, read_greeting, wait_until
+from harness import BACKENDS, SITES, BgpLab, assert_echoes, read_greeting, wait_until
 
 
 def upgrade_all(lab):
@@ -17,7 +17,7 @@ def upgrade_all(lab):
 
 
 def test_no_datagram_is_lost_and_no_route_is_withdrawn(tmp_path):
-    with Lab(tmp_path, "--bgp") as lab, ThreadPoolExecutor(1) as thread:
+    with BgpLab(tmp_path) as lab, ThreadPoolExecutor(1) as thread:
         lab.serve_echo()
         families = [socket.AF_INET, socket.AF_INET6]
         streams = [lab.connect(family) for family in families * 12]

@@ -27,6 +27,7 @@ from one_host import (
     shell,
     wait_for_filter,
 )
+from running_clock import Stopwatch, rest
 
 
 @pytest.fixture
@@ -127,7 +128,7 @@ def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> N
     require_links()
     assert_served(lab)
     classify_first(lab, 7000)
-    time.sleep(1)
+    rest(1)
     with lab.connect(AF_INET, SOCK_DGRAM) as udp, served_or_refused():
         udp.settimeout(2)
         exchange(udp)
@@ -148,7 +149,7 @@ def add_five_ways_out(lab: Lab) -> None:
 def test_nor_does_one_on_a_fifth_way_out(lab: Lab) -> None:
     add_five_ways_out(lab)
     classify_first(lab, 7000, "eth1")
-    time.sleep(1)
+    rest(1)
     assert_served(lab, [AF_INET])
 
 
@@ -169,7 +170,7 @@ def test_one_of_the_agents_own_priority_is_overtaken(lab: Lab) -> None:
         classify_first(lab, 7000, device)
     source_port_is_7000 = "4,40 0 0 34,21 0 1 7000,6 0 0 1,6 0 0 0"
     shell(lab, HOST, f"tc filter add dev eth1 egress priority 1 bpf bytecode '{source_port_is_7000}'")
-    time.sleep(1)
+    rest(1)
     assert fault(lab) == ""
     assert_served(lab, [AF_INET])
 
@@ -186,12 +187,12 @@ def test_the_hosts_own_connections_never_come_from_the_anycast_address(lab: Lab)
 def test_losing_the_ipv6_route_ends_only_the_ipv6_players(lab: Lab) -> None:
     with players(lab) as (tcp4, udp4, tcp6, udp6):
         shell(lab, HOST, "ip -6 route delete default")
-        lost_at = time.monotonic()
+        stopwatch = Stopwatch()
         with pytest.raises(ConnectionResetError):
             tcp6.recv(1)
         with pytest.raises(ConnectionRefusedError):
             udp6.recv(1)
-        assert time.monotonic() - lost_at <= 2
+        assert stopwatch.running_s <= 2
         restart_agent(lab)
         assert "no default route for IPv6" in fault(lab)
         time.sleep(2)

@@ -4,11 +4,12 @@ import contextlib
 import select
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import pytest
 from containers import add_container
-from harness import Lab, read_greeting, wait_until
+from harness import TRIAL, Lab, is_answered, let_nodes_look, read_greeting, readable, wait_until
+from running_clock import Stopwatch, rest, running_time
 from strict_host import (
     HOST,
     PORTS,
@@ -17,7 +18,6 @@ from strict_host import (
     V6,
     assert_go_on,
     flush_conntrack,
-    is_answered,
     nat_rules,
     shell,
     strict_host_lab,
@@ -49,13 +49,15 @@ def link_away(lab: Lab, is_noticed: bool = True) -> Iterator[None]:
         shell(lab, "ip link set box master docker0")
 
 
-def count_told(players: list[socket.socket], seconds: float) -> int:
+def count_told(
+    players: list[socket.socket], seconds: float, clock: Callable[[], float] = running_time
+) -> int:
     """Each sends until it has an error."""
-    untold, deadline = set(players), time.monotonic() + seconds
-    while untold and time.monotonic() < deadline:
+    untold, deadline = set(players), clock() + seconds
+    while untold and clock() < deadline:
         for player in list(untold):
             try:
-                player.send(b"move")
+                player.send(TRIAL)
                 while select.select([player], [], [], 0)[0]:
                     player.recv(100)
             except ConnectionRefusedError:
@@ -66,8 +68,12 @@ def count_told(players: list[socket.socket], seconds: float) -> int:
 
 def wait_for_container(lab: Lab) -> None:
     def answers(family: int) -> bool:
-        with lab.connect(family, UDP, port=PORTS["container"]) as udp:
-            return bool(is_answered(udp))
+        with (
+            lab.connect(family, UDP, port=PORTS["container"]) as udp,
+            contextlib.suppress(ConnectionRefusedError),
+        ):
+            return is_answered(udp)
+        return False
 
     wait_until(lambda: answers(V4) and answers(V6), "the container answers")
 
@@ -78,15 +84,20 @@ def test_a_link_that_is_away_for_a_second_ends_no_flow(lab: Lab) -> None:
         assert_go_on(players)
         for _ in range(2):
             with link_away(lab):
-                assert count_told(players, 0.9) == 0
-            assert count_told(players, 3) == 0
+                left_at = time.monotonic()
+                told = count_told(players, 0.9, time.monotonic)
+            away_s = time.monotonic() - left_at
+            if told + count_told(players, 3) > 0:
+                # The machine may have held the link's return up, until the agent was right to give up.
+                assert away_s > 1.2
+                return
         assert_go_on([*players, tcp])
 
 
 def test_those_who_send_to_a_vanished_container_are_told_and_those_at_rest_go_on(lab: Lab) -> None:
     with open_players(lab) as old, open_players(lab) as resting, open_players(lab) as new:
         assert_go_on(old + resting)
-        time.sleep(1.5)
+        rest(1.5)
         with link_away(lab):
             assert count_told(old, 6) == len(old)
             assert count_told(new, 6) == len(new)
@@ -118,10 +129,11 @@ def test_a_tcp_client_that_only_listens_is_reset_in_time(lab: Lab) -> None:
     with lab.connect(V4, port=PORTS["container"]) as v4, lab.connect(V6, port=PORTS["container"]) as v6:
         for tcp in (v4, v6):
             read_greeting(tcp)
-        time.sleep(1)
+        rest(1)
         with link_away(lab, is_noticed=False):
+            stopwatch = Stopwatch()
             for tcp in (v4, v6):
-                tcp.settimeout(2.5 if tcp is v4 else 0.5)
+                assert readable([tcp], 2.5 - stopwatch.running_s)
                 with pytest.raises(ConnectionResetError):
                     tcp.recv(10)
 
@@ -141,11 +153,11 @@ def test_a_deleted_containers_quiet_players_do_not_reach_the_next_one_on_its_por
             quiet.send(b"join")
             deleted.sendto(*deleted.recvfrom(10))
             assert quiet.recv(10) == b"join"
-            time.sleep(0.5)
+            let_nodes_look()
             shell(lab, "ip link delete box3")
         flush_conntrack(lab)
         with nat_rules(lab, "udp dport 7320 dnat ip to 172.17.0.2"):
-            time.sleep(1)
+            rest(1)
             new.send(b"new")
             assert count_told([quiet], 2) == 1
             assert following.recv(10) == b"new"

@@ -1,0 +1,88 @@
+"""A clock that stands while the machine does, so that a deadline judges the product and not its machine.
+
+A virtual machine's cores are taken away for a tenth of a second now and then. And all network namespaces
+share one lock on changes, which another lab's end can hold for half a second. A watcher visits each core in
+turn and takes that lock there. It knows nothing of the product, so a node that is late by itself gains
+no time.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import math
+import multiprocessing
+import os
+import time
+from collections.abc import Iterator
+
+TUNGETIFF = 0x800454D2
+BETWEEN_VISITS_S = 0.002
+LONGEST_VISIT_S = 0.015
+# The nodes suspect each other after a hitch so long, and TCP doubles its timers. Both then count anew.
+HITCH_S = 0.1
+AFTERMATH_S = 1.5
+
+lost_s = multiprocessing.RawValue("d", 0)
+stands_at = multiprocessing.RawValue("d", math.inf)  # Unless the watcher has made another visit by then.
+
+
+def running_time() -> float:
+    return min(stands_at.value, time.monotonic() - lost_s.value)
+
+
+def watch(parent: int) -> None:
+    tun = os.open("/dev/net/tun", os.O_RDWR)
+    last, calm_at = time.monotonic(), 0.0
+    for core in itertools.cycle(os.sched_getaffinity(0)):
+        if os.getppid() != parent:
+            return
+        os.sched_setaffinity(0, [core])
+        time.sleep(BETWEEN_VISITS_S)
+        if (woken := time.monotonic()) - last > HITCH_S:
+            calm_at = woken + AFTERMATH_S
+        with contextlib.suppress(OSError):  # It takes the lock before it finds that there is no device.
+            fcntl.ioctl(tun, TUNGETIFF, bytes(40))
+        now = time.monotonic()
+        lost_s.value += now - last if now < calm_at else max(now - last - LONGEST_VISIT_S, 0)
+        stands_at.value = now - lost_s.value + LONGEST_VISIT_S
+        last = now
+
+
+@contextlib.contextmanager
+def watching() -> Iterator[None]:
+    """Outside this, the clock never stands."""
+    watcher = multiprocessing.get_context("fork").Process(target=watch, args=[os.getpid()])
+    watcher.start()
+    try:
+        yield
+    finally:
+        watcher.kill()
+        watcher.join()
+        stands_at.value = math.inf
+
+
+class Stopwatch:
+    def __init__(self) -> None:
+        self.began_at = time.monotonic()
+        self.began_running_at = running_time()
+
+    @property
+    def running_s(self) -> float:
+        return running_time() - self.began_running_at
+
+    @property
+    def stood_s(self) -> float:
+        return time.monotonic() - self.began_at - self.running_s
+
+
+def turns(seconds: float, every_s: float) -> Iterator[None]:
+    """For so much running time."""
+    stopwatch = Stopwatch()
+    while stopwatch.running_s < seconds:
+        yield
+        time.sleep(every_s)
+
+
+def rest(seconds: float) -> None:
+    for _ in turns(seconds, 0.01):
+        pass
