@@ -269,6 +269,17 @@ class BgpLab(Lab):
         self.shipped = {file: file.read_text() for file in Path(self.info["bird"]).parent.glob("*.bird.conf")}
         for file, text in self.shipped.items():
             self.configure_bird(file, re.sub(r"multiplier \d+;", "multiplier 60;", text))
+        wait_until(self.has_converged, "every session has outlasted that, or is back")
+
+    def has_converged(self) -> bool:
+        forwarders = self.info["forwarders"]
+        routes = "".join(
+            self.run("router", "ip", "-6" if ":" in vip else "-4", "route", "show", vip)
+            for vip in self.vips.values()
+        )
+        return routes.count("via") == 2 * len(forwarders) and all(
+            self.status(node)["ready"] for node in forwarders
+        )
 
     def do(self, action: str, **keys: object) -> None:
         if action == "site_down":

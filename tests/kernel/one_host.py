@@ -118,13 +118,13 @@ def kernel_packets(lab: Lab) -> list[int]:
     return [lab.status(node)["counters"]["kernel_packets"] for node in nodes]
 
 
-def is_in_kernel(lab: Lab, client: socket, server: socket, of_host_only: bool = False) -> bool:
+def is_in_kernel(lab: Lab, client: socket, server: socket, replies_only: bool = False) -> bool:
     before = kernel_packets(lab)
     for sender, receiver in [(client, server), (server, client)] * 5:
         sender.send(b"on")
         assert receiver.recv(9) == b"on"
     forwarder, host = (b - a for a, b in zip(before, kernel_packets(lab), strict=True))
-    return (of_host_only or forwarder == 5) and host == 10
+    return host >= 5 if replies_only else (forwarder, host) == (5, 10)
 
 
 def assert_refused(lab: Lab) -> None:

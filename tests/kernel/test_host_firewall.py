@@ -23,8 +23,10 @@ from one_host import (
     shell,
     wait_for_filter,
 )
-from running_clock import Stopwatch, turns
+from running_clock import Stopwatch, rest, turns
 
+# An agent drops the datagrams for a container whose link has changed, until that has answered it twice.
+DOUBTED_FOR_S = 2
 both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
 
 
@@ -397,7 +399,7 @@ def fresh_container(lab: Lab) -> str:
     for command in ("ip link delete docker0", "ip link delete box", "nft delete table inet docker"):
         shell(lab, HOST, f"{command} 2>/dev/null || true")
     container = start_container(lab, 1, 0, published=7001, port=7000)
-    let_nodes_look()
+    rest(DOUBTED_FOR_S)
     return container
 
 
@@ -422,6 +424,7 @@ def test_so_is_one_that_stateless_nat_reaches_by_a_device_with_no_address(lab: L
     script = "nft delete table inet docker; ip link delete docker0; ip route add 172.17.0.2 dev box"
     shell(lab, HOST, script)
     wait_for_filter(lab, "box")  # Linux stops a device for a moment, to give it the filter's qdisc.
+    rest(DOUBTED_FOR_S)
     with (
         prerouting(lab, "filter", "raw", "udp dport 7518 ip daddr set 172.17.0.2 notrack"),
         lab.open(AF_INET, SOCK_DGRAM, place=container) as server,

@@ -51,14 +51,14 @@ def test_a_download_goes_on_past_what_the_kernel_may_pass_alone(lab):
 
 
 @contextlib.contextmanager
-def udp_flow(lab, of_host_only=False):
+def udp_flow(lab, replies_only=False):
     """Its two ends, each connected to the other."""
     with lab.open(V4, UDP, place=HOST) as server, lab.connect(V4, UDP, port=7100) as client:
         wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is back")
         server.bind((lab.vips[V4], 7100))
         client.send(b"join")
         server.connect(server.recvfrom(100)[1])
-        wait_until(lambda: is_in_kernel(lab, client, server, of_host_only), "the kernels carry the flow")
+        wait_until(lambda: is_in_kernel(lab, client, server, replies_only), "the kernels carry the flow")
         yield server, client
 
 
@@ -275,6 +275,6 @@ def test_the_user_space_path_can_be_chosen(lab):
 
 def test_a_dead_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
     """It comes last, since the host stays away."""
-    with udp_flow(lab, of_host_only=True) as (server, client):
+    with udp_flow(lab, replies_only=True) as (server, client):
         lab.do("agent_restart", site=1, backend=0, restart_after_ms=60_000)
         assert_passes_until_the_lease_ends(server, client)
