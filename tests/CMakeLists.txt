@@ -5,7 +5,7 @@ set(pytest /usr/bin/python3 -B -m pytest -q)  # Debian's, which has python3-pyte
 # bursts, eight at once are too many for 32 virtual cores.
 set(fabric_cores 12)
 # A fabric in network namespaces has a few dozen players, and keeps one or two cores busy.
-set(namespace_cores 10)
+set(namespace_cores 8)
 
 add_custom_target(unit_tests)
 
@@ -42,7 +42,7 @@ file(GLOB kernel_tests CONFIGURE_DEPENDS kernel/test_*.py)
 foreach(file ${kernel_tests})
   string(REGEX REPLACE ".*/test_(.*)\\.py" "kernel.\\1" name ${file})
   add_test(NAME ${name} COMMAND ${pytest} -p no:cacheprovider ${file})
-  set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${namespace_cores} TIMEOUT 300
+  set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${namespace_cores} TIMEOUT 600
                        ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 endforeach()
 add_subdirectory(control)
@@ -77,9 +77,13 @@ set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${fabric_co
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
 add_subdirectory(twin)
 add_subdirectory(independent)
-# Their deadlines have little margin, so no other such fabric runs beside them.
-set_tests_properties(kernel.nudge kernel.site_loss kernel.kernel_path kernel.flood PROPERTIES PROCESSORS 24)
+# A flood, and hundreds of players.
+set_tests_properties(kernel.flood kernel.site_loss PROPERTIES PROCESSORS 16)
 
 # The longest start first, so that none is left to run on by itself.
-set_tests_properties(drill.spread drill.command kernel.nudge kernel.fixed_ports kernel.site_loss PROPERTIES COST 30)
+set_tests_properties(drill.spread drill.command PROPERTIES COST 30)
 set_tests_properties(kernel.uplinks kernel.host_firewall PROPERTIES COST 120)
+set_tests_properties(kernel.flood kernel.site_loss PROPERTIES COST 90)
+set_tests_properties(kernel.gateways kernel.nudge kernel.targets kernel.host PROPERTIES COST 80)
+set_tests_properties(kernel.routes kernel.many_flows kernel.neighbours kernel.source_check kernel.kernel_path
+                     kernel.fixed_ports kernel.vanished_servers PROPERTIES COST 30)

@@ -1,6 +1,7 @@
 """A game server's host whose gateway stops answering, or loses its carrier."""
 
 import contextlib
+import select
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -161,9 +162,11 @@ def test_known_issue_it_does_so_in_time(lab: Lab) -> None:
     route_players_by_a_second_card(lab)
     with players(lab, families=[AF_INET]) as (tcp, _):
         shell(lab, "router", SILENT_GATEWAY)
-        tcp.settimeout(2)
-        with served_or_refused(), pytest.raises(ConnectionResetError):
-            exchange(tcp)
+        tcp.send(b"move")
+        if not select.select([tcp], [], [], 2)[0]:
+            raise SilenceError
+        with pytest.raises(ConnectionResetError):
+            tcp.recv(1)
 
 
 def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab) -> None:

@@ -38,12 +38,12 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
 PASS_ALL = "bpf bytecode '1,6 0 0 1' classid 1:1"  # Like any filter that matches, it ends the search.
 MEDDLING = {
     "rules-flushed": "ip rule flush; ip rule add priority 32766 table main",
-    "qdisc-deleted": "tc qdisc delete dev eth0 clsact",
+    "qdisc-deleted": "until tc qdisc delete dev eth0 clsact; do :; done",  # It is busy while the agent asks.
     "filters-deleted": f"tc filter delete dev eth0 egress; tc filter delete dev {TUN} ingress",
     "filter-ahead": f"tc filter add dev eth0 egress priority 1 handle 1 {PASS_ALL}",
     "priority-taken": "tc filter delete dev eth0 egress; "
     "until tc filter add dev eth0 egress priority 1 protocol ip u32 match ip dport 9 0xffff classid 1:1; "
-    "do tc filter delete dev eth0 egress; done",
+    "do tc filter delete dev eth0 egress || :; done",
     "addresses-flushed": f"ip address flush dev {TUN}",
     "device-down": f"ip link set {TUN} down",
     "device-deleted": f"ip link delete {TUN}",
@@ -98,7 +98,7 @@ def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
 
 BEYOND_REPAIR = {
     "ingress-qdisc": (
-        "until tc qdisc add dev eth0 ingress; do tc qdisc delete dev eth0 clsact; done",
+        "until tc qdisc add dev eth0 ingress; do tc qdisc delete dev eth0 clsact || :; done",
         "until tc qdisc delete dev eth0 ingress; do :; done",  # It is busy whenever the agent tries it.
         "eth0",
     ),
