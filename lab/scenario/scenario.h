@@ -1,5 +1,5 @@
 // A drill's scenario, as read from its file: defaults filled in, ranges checked, --scale and --seed applied.
-// Times are milliseconds, as in the file. docs/reference/drill.md explains every key.
+// Times are milliseconds, as in the file. docs/reference/scenarios.md explains every key.
 #pragma once
 
 #include <array>
