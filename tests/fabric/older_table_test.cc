@@ -122,6 +122,41 @@ TEST(OlderTable, OfAnEarlierReleaseIsKeptThoughTheForwardersStoppedLongBefore) {
   EXPECT_GT(host.fabric.holds(DoubtedTable::kHost), 0U);
 }
 
+// As in an upgrade in which an agent's container is slow to come back. No forwarder runs to find it dead.
+TEST(OlderTable, TheLatestKeepsItsPlayersThroughALongAbsence) {
+  DoubtedTable host;
+  WiredFabric& fabric = host.fabric;
+  const auto send_over_tcp = [&](const Segment& segment) {
+    fabric.to_servers.clear();
+    for (uint16_t port = 1; port <= 30; ++port)
+      fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), segment));
+    fabric.run_for(200ms);
+    return std::exchange(fabric.to_servers, {});
+  };
+  for (const WiredFabric::Sent& syn : send_over_tcp({.seq = 1000, .flags = tcp::kSyn}))
+    fabric.answer_as_server(parse_packet(syn.bytes, Direction::kToServer), 9000);
+  const Segment ack{.seq = 1001, .ack = 9001, .flags = tcp::kAck};
+  ASSERT_EQ(send_over_tcp(ack).size(), 30U);
+  const size_t connections = fabric.holds(DoubtedTable::kHost);
+  host.open_flows(200ms);
+  const size_t held = fabric.holds(DoubtedTable::kHost);
+  ASSERT_GT(connections, 0U);
+  ASSERT_GT(held, connections);
+
+  fabric.frozen = {1, 2, 3, DoubtedTable::kHost};
+  fabric.run_for(40s);
+  fabric.frozen.clear();
+  host.restart();
+  fabric.run_for(3s);
+  ASSERT_FALSE(fabric.agent(DoubtedTable::kHost)->finished());
+  const uint64_t delivered = fabric.count(Counter::kDelivered);
+  send_over_tcp(ack);
+  EXPECT_EQ(fabric.count(Counter::kDelivered), delivered + 30);
+  for (int tries = 0; tries < 3; ++tries) host.open_flows(1s);
+  EXPECT_EQ(fabric.holds(DoubtedTable::kHost), held);
+  EXPECT_EQ(fabric.holds(5) + fabric.holds(6), 60 - held) << "a second server";
+}
+
 // It has the last beat, so no monitor can tell that it lacks the flows which opened just after that.
 struct UnexposedTable : DoubtedTable {
   UnexposedTable() {

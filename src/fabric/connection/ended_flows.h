@@ -26,28 +26,18 @@ class EndedFlows {
     }
   }
 
-  // In an older copy of the table, a hold that has run out, or has had its time at a closed port, may be of a
-  // tuple that has since opened at another server. It may neither deliver nor answer with errors, so it goes.
-  // Its votes are kept, and lead its client back if the flow had not ended after all.
-  void drop_those_that_may_be_over() {
+  // In an older copy of the table, a hold that has run out, or may have had its time at a closed port, may be
+  // of a tuple that has since opened at another server. It may neither deliver nor answer with errors, so it
+  // goes. Its votes are kept, and lead its client back if the flow had not ended after all.
+  void drop_those_that_may_be_over(Time in_use_at) {
     const Seconds now = to_seconds(node_.now());
+    const bool drops_all = may_any_be_over(in_use_at);
     for (Hold& hold : table_.records()) {
       if (hold.id == HoldId::kNone || hold.flow.is_tcp()) continue;
-      if (!hold.ended(now) && !(hold.is_at_closed_port() && now > hold.udp_closes_at)) continue;
+      if (!drops_all && !hold.ended(now) && !(hold.is_at_closed_port() && now > hold.udp_closes_at)) continue;
       table_.index_all();
       table_.erase(node_.hasher.key(hold.flow), hold);
     }
-  }
-
-  // Whether the table has UDP flows, and is so old that any of them may since have ended at a closed port.
-  // An agent that hears no monitor still renews its flows' idle time, and that dates its table too.
-  bool may_any_be_over(Time in_use_at) const {
-    Seconds kept_until{};
-    for (const Hold& hold : table_.records()) {
-      if (hold.id != HoldId::kNone && !hold.flow.is_tcp()) kept_until = std::max(kept_until, hold.keep_until);
-    }
-    const Time renewed_at = Time{kept_until} - kUdpIdle - 1s;
-    return kept_until != Seconds{} && node_.now() - std::max(in_use_at, renewed_at) >= kLinger;
   }
 
   // A quiet client is told once. The hold outlasts that error, which must not meet the tuple's next flow.
@@ -65,6 +55,17 @@ class EndedFlows {
   }
 
  private:
+  // Whether the table has UDP flows, and is so old that any of them may since have ended at a closed port.
+  // An agent that hears no monitor still renews its flows' idle time, and that dates its table too.
+  bool may_any_be_over(Time in_use_at) const {
+    Seconds kept_until{};
+    for (const Hold& hold : table_.records()) {
+      if (hold.id != HoldId::kNone && !hold.flow.is_tcp()) kept_until = std::max(kept_until, hold.keep_until);
+    }
+    const Time renewed_at = Time{kept_until} - kUdpIdle - 1s;
+    return kept_until != Seconds{} && node_.now() - std::max(in_use_at, renewed_at) >= kLinger;
+  }
+
   void tell(Hold& hold) {
     hold.udp_flags.owes_error = false;
     node_.notifier.reset(hold.flow, 0, Proof::kGone, node_.self.id);
