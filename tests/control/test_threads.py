@@ -7,6 +7,7 @@ import socket
 import threading
 import urllib.request
 
+import loopback_fabric
 import pytest
 from loopback_fabric import PROGRAM, Fabric, endpoint, eventually, flowfabric, udp_frame
 
@@ -90,6 +91,20 @@ def test_a_drain_and_its_wait_are_those_of_the_whole_process(fabric: Fabric) -> 
     assert f"still draining, with west/{idle}" in fabric.run("forwarder", "undrain", other)
     assert sum(row["draining"] for row in fabric.ask("forwarder", "list")) == THREADS
     assert "no longer draining" in fabric.run("forwarder", "undrain", f"west/{idle}")
+
+
+def test_every_thread_follows_applied_services(fabric: Fabric, monkeypatch: pytest.MonkeyPatch) -> None:
+    fabric.start_all()
+    make_room_for_threads(fabric)
+    fabric.spawn(NODE, [PROGRAM, "forwarder", "--config", fabric.file(NODE), "--threads", str(THREADS)])
+    eventually(lambda: all(each["ready"] for each in statuses(fabric)))
+    services = fabric.folder / "services.toml"
+    services.write_text(fabric.file(NODE).read_text().replace('["7777"]', '["7777-7778"]'))
+    eventually(lambda: fabric.run("service", "apply", services))
+    monkeypatch.setattr(loopback_fabric, "SERVICE", ("198.51.100.1", 7778))
+    for port in range(5000, 5060):
+        assert fabric.play(port)
+    eventually(lambda: all(each["counters"]["player_packets"] > 0 for each in statuses(fabric)))
 
 
 def test_too_many_threads_for_the_numbers_are_refused(fabric):

@@ -101,6 +101,16 @@ TEST_P(ServerIdsTest, AnIdOfNoHostIsRefused) {
   }
 }
 
+TEST_P(ServerIdsTest, AnIdReachesAHostOfWhichItsIngressHasYetToRead) {
+  const auto newcomer = static_cast<uint32_t>(fabric_.reboot_host(6, /*unaware_forwarder=*/1));
+  fabric_.run_for(2s);
+  for (uint16_t port = 1; port <= 20; ++port) {
+    EXPECT_TRUE(send(port, id_of(newcomer)));
+    EXPECT_EQ(host_of(port), 6);
+    EXPECT_TRUE(send(port, id_of(newcomer)));
+  }
+}
+
 TEST_P(ServerIdsTest, ATupleThatAnotherServerHoldsIsRefusedUntilItLapses) {
   ASSERT_TRUE(send(1, id_of(4)));
   const Time began = fabric_.now;

@@ -173,6 +173,23 @@ void WiredFabric::restart_forwarders(const std::vector<uint32_t>& ids) {
   for (const auto& node : agents_) brief(*node);
 }
 
+NodeId WiredFabric::reboot_host(uint32_t id, uint32_t unaware_forwarder) {
+  Membership next = *membership_;
+  next.revision = Revision{static_cast<uint32_t>(next.revision) + 1};
+  NodeInfo host = node_in(shape_, id);
+  host.id = NodeId{static_cast<uint32_t>(next.revision)};
+  next.sites[host.site].hosts = share(std::vector<HostRecord>{{host, "host", {{"game"}}}});
+  build_steering(next, nullptr);
+  membership_ = share(std::move(next));
+  std::ranges::fill(table(id), 0);
+  agent(id) = std::make_unique<Agent>(agent_settings(), host, table(id), static_cast<Unplugged&>(*this), now);
+  for (uint32_t other = 1; other <= shape_.forwarders(); ++other) {
+    if (other != unaware_forwarder) forwarder(other).on_membership(membership_, now);
+  }
+  for (const auto& node : agents_) brief(*node);
+  return host.id;
+}
+
 void WiredFabric::restart_forwarder_apart(uint32_t id, std::shared_ptr<const Membership> its_own) {
   membership_.swap(its_own);
   forwarders_.at(id - 1) = make_forwarder(id);

@@ -69,6 +69,8 @@ class WiredFabric final : fuzzing::Unplugged {
   void restart_forwarder_apart(uint32_t id, std::shared_ptr<const Membership> its_own);
   // A new agent takes up the table, and nothing else.
   void crash_agent(uint32_t id);
+  // It registers anew, with a blank table, and all nodes but one forwarder read of that. Returns its new id.
+  NodeId reboot_host(uint32_t id, uint32_t unaware_forwarder);
   // Replaces the node by a successor. It calls `between_slices` after each slice but the last.
   // Returns how many slices that took.
   size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});
