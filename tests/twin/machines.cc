@@ -97,7 +97,11 @@ void Machines::begin(const Event& event) {
     default:
       break;
   }
-  for (const size_t node : layout_.targets(event)) begin_at(node, event);
+  // An event of a whole site passes over the nodes that have yet to be added.
+  const bool adds = event.action == Action::kForwarderAdd || event.action == Action::kBackendAdd;
+  for (const size_t node : layout_.targets(event)) {
+    if (adds || processes_.contains(node)) begin_at(node, event);
+  }
 }
 
 void Machines::end(const Event& event) {
@@ -105,7 +109,9 @@ void Machines::end(const Event& event) {
   if (event.action == Action::kSitePause) members_.hold_site(event.site, -1);
   if (event.action == Action::kControlCrash) members_.hold(event.member, -1);
   if (event.action == Action::kMembershipLag) world_.etcd.add_lag(event.site, -from_ms(event.delay_ms));
-  for (const size_t node : layout_.targets(event)) end_at(node, event);
+  for (const size_t node : layout_.targets(event)) {
+    if (processes_.contains(node)) end_at(node, event);
+  }
 }
 
 void Machines::begin_at(size_t node, const Event& event) {
