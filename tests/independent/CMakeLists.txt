@@ -3,5 +3,5 @@ set(run ${CMAKE_CURRENT_SOURCE_DIR}/run --program $<TARGET_FILE:flowfabric> --jo
         --workloads 0 --networks 0 --nat-runs 0 --openings 0 --routed-runs 0 --features 0)
 add_test(NAME independent.drills COMMAND ${run} --drills 2 --kernel-runs 0 --length-ms 6000 --allow-known-issues)
 set_tests_properties(independent.drills PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 300)
-add_test(NAME independent.kernel COMMAND ${run} --drills 0 --kernel-runs 1 --length-ms 2000)
-set_tests_properties(independent.kernel PROPERTIES LABELS kernel PROCESSORS ${fabric_cores} TIMEOUT 300)
+add_test(NAME independent.kernel COMMAND ${run} --drills 0 --kernel-runs 1 --length-ms 2000 --allow-standstills)
+set_tests_properties(independent.kernel PROPERTIES LABELS kernel PROCESSORS 16 TIMEOUT 300)

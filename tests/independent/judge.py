@@ -44,11 +44,11 @@ def answer_s(attempt):
 
 
 class Judge:
-    def __init__(self, record, overlap_grace_s=OVERLAP_GRACE_S):
+    def __init__(self, record, overlap_grace_s=OVERLAP_GRACE_S, stood_s=0):
         self.record = record
         self.topology = record.plan.topology
         self.groups = {group["name"]: group for group in record.plan.traffic}
-        self.grace_s = 0 if record.plan.exact else overlap_grace_s
+        self.grace_s = stood_s + (0 if record.plan.exact else overlap_grace_s)
 
     def findings(self):
         checks = (

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from kernel_logs import name_packets, read_log
 from record import Event
+from running_clock import Stopwatch
 
 HERE = Path(__file__).parent
 PORT = 7100
@@ -34,6 +35,7 @@ class KernelRun:
         self.processes = []
         self.events = []
         self.vips = []
+        self.stood_s = 0.0
 
     def command(self, verb, *words):
         return [str(word) for word in (self.program, "lab", verb, "--dir", self.folder / "lab", *words)]
@@ -125,7 +127,9 @@ class KernelRun:
             self.vips = [lab["vip"], lab["vip6"]]
             if self.plan.card == "xdp":
                 self.switch_to_xdp(lab["forwarders"])
+            stopwatch = Stopwatch()
             self.play()
+            self.stood_s = stopwatch.stood_s
             mappings = self.read_mappings()
         finally:
             self.call("down")

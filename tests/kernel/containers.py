@@ -2,7 +2,7 @@
 
 import os
 
-from harness import Lab
+from harness import Lab, wait_until
 
 # As Docker's: masquerading on the way out, and nothing forwarded in but the published port.
 WIRING = """
@@ -34,6 +34,11 @@ nft 'table inet docker {{
 """
 
 
+def wait_for_agent_at(lab: Lab, host: str, device: str) -> None:
+    """It adds a qdisc and a filter there after a second, and Linux stops the device for that moment."""
+    wait_until(lambda: lab.run(host, "tc", "filter", "show", "dev", device, "egress"), "the agent's filter")
+
+
 def start_container(lab, site, number, published, port):
     """Returns its place, for lab.open() and lab.inside(). It lasts as long as the lab."""
     host, place = f"backend {site} {number}", f"container {site} {number}"
@@ -42,6 +47,7 @@ def start_container(lab, site, number, published, port):
     lab.namespaces[place] = os.open(f"/proc/{keeper.pid}/ns/net", os.O_RDONLY)
     lab.run(host, "sh", "-ec", WIRING.format(pid=keeper.pid, published=published, port=port))
     keeper.kill()
+    wait_for_agent_at(lab, host, "box")
     return place
 
 
@@ -57,3 +63,4 @@ def add_container(lab: Lab, host: str, place: str, number: int) -> None:
     fixed = "ip link set docker0 address $(ip -brief link show docker0 | awk '{print $3}')"
     lab.run(host, "sh", "-ec", f"{fixed}\n{wiring}")
     keeper.kill()
+    wait_for_agent_at(lab, host, f"box{number}")

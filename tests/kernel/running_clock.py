@@ -72,7 +72,7 @@ class Stopwatch:
 
     @property
     def stood_s(self) -> float:
-        return time.monotonic() - self.began_at - self.running_s
+        return max(time.monotonic() - self.began_at - self.running_s, 0)
 
 
 def turns(seconds: float, every_s: float) -> Iterator[None]:

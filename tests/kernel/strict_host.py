@@ -58,7 +58,6 @@ def strict_host_lab(folder: Path) -> Iterator[Lab]:
         running.serve_echo_in(start_container(running, 0, 0, published=PORTS["container"], port=ECHO_PORT))
         shell(running, STRICT_HOST)
         wait_for_hosts(running, 1)
-        let_nodes_look()
         yield running
 
 

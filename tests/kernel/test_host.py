@@ -237,7 +237,7 @@ def ask_both_addresses(lab: Lab, family: int, port: int, answer: Callable[[], No
         for _ in range(3):
             for address in addresses:
                 asker.sendto(address.encode(), (address, port))
-                rest(0.1)
+                time.sleep(0.1)  # A question counts as unanswered for only a second.
             answer()
             answers = {data.decode(): source[0] for data, source in (asker.recvfrom(100) for _ in addresses)}
             if answers != {address: address for address in addresses}:

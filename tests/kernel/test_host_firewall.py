@@ -21,7 +21,6 @@ from one_host import (
     one_host_lab,
     served_or_refused,
     shell,
-    wait_for_filter,
 )
 from running_clock import Stopwatch, rest, turns
 
@@ -423,7 +422,6 @@ def test_so_is_one_that_stateless_nat_reaches_by_a_device_with_no_address(lab: L
     container = fresh_container(lab)
     script = "nft delete table inet docker; ip link delete docker0; ip route add 172.17.0.2 dev box"
     shell(lab, HOST, script)
-    wait_for_filter(lab, "box")  # Linux stops a device for a moment, to give it the filter's qdisc.
     rest(DOUBTED_FOR_S)
     with (
         prerouting(lab, "filter", "raw", "udp dport 7518 ip daddr set 172.17.0.2 notrack"),

@@ -12,8 +12,8 @@ from harness import BACKENDS, HERE, TOPOLOGY, Lab, wait_until
 
 LOST_SITE = 3
 SERVER = "backend 0 0"
-RUN_S = 6
-DOWNLOAD_BYTES = 48 << 20
+RUN_S = 12  # Two hosts must start meanwhile, which can take 5 s on a busy machine.
+DOWNLOAD_BYTES = 96 << 20
 HTTP, UPLOAD, DOWNLOAD, MQTT, ENET = 80, 5201, 5202, 1883, 47777
 
 NGINX = """
@@ -71,7 +71,7 @@ def ran(tmp_path_factory):
         )
         start_servers(lab, folder)
         clients = start_clients(lab, folder)
-        time.sleep(RUN_S / 3)
+        time.sleep(2)
 
         lab.do("backend_add", site=1, count=2)
         assert player_packets(lab, LOST_SITE) > 100 * sum(player_packets(lab, s) for s in range(LOST_SITE))
