@@ -3,7 +3,7 @@
 **Problem.** `kernel.phones`, `udp_nat` and `vanished_servers` failed in one run of CI, and passed in the next. We had blamed the kernel's lock on network changes ([shedding-floods.md](shedding-floods.md)).
 
 **Measuring it.** A plain loop found nothing: 48 runs of a file passed, four at a time on six cores. So we probed the machine, and then played its faults more often.
-Under load, a real-time thread woke 50 to 70 ms late about once a second, and once 153 ms late. The lock was held for over 120 ms about every ten seconds, and once for 483 ms.
+Under load, a real-time thread woke 50 to 70 ms late about once a second, and once 153 ms late. The lock was held for over 120 ms about every ten seconds, and at most for 680 ms.
 A script then stopped a test's processes now and then: all of them, or the test, its lab and a quarter of the rest.
 
 ## Causes
@@ -19,6 +19,8 @@ A script then stopped a test's processes now and then: all of them, or the test,
 | The agent's start was part of a limit of 1 s | It failed at 1.11 s. Five runs took 0.89 to 1.40 s, and five **without the nudge** 0.84 to 1.30. | A limit of 1.5 s |
 | ENet's goodbye came after 1.65 to 1.90 s, against 2 | Ten runs. TCP's reset is recorded after 1.2 to 1.3 s, and we did not trace the difference. | A limit of 3 s |
 | Two hosts took so long to start that `programs` had ended before its fault | It failed in the loop | Its clients run twice as long |
+| **The product:** the agent gives a container's device a qdisc a second after it appears, and Linux stops the device meanwhile | `uplinks` lost a datagram. In 7 of 8 trials a stream had a gap of up to 4 ms at just that moment. | The tests wait for it. **The loss itself is not mended.** |
+| One test keeps the lock busy for 6 to 10 s | By its duration | It is now `kernel.churn`, and runs alone |
 | `tc qdisc delete` fails while the agent asks about the filters | It failed in the loop | The scripts repeat it |
 
 By reading, the packet threads do not take that lock, but for a lookup of a next-hop object on a host with `nexthop_compat_mode = 0` that routes by player or replies by a forwarder.
@@ -32,7 +34,7 @@ By reading, the packet threads do not take that lock, but for a lookup of a next
 ## Wrong turns
 
 - A rest in running time between two questions could last over a second, after which a wildcard socket's answers have no order. That one is a plain sleep again.
-- Waiting 0.7 s after rewiring a container made a test lose a datagram in 3 of 6 runs. A trial showed a gap of 100 to 200 ms, which fits the agent's doubt of a container whose link has changed. With 2 s, nine of nine passed.
+- Waiting 0.7 s after rewiring a container made a test lose a datagram in 3 of 6 runs. A trial showed a gap of 100 to 200 ms, which fits the agent's doubt of a container whose link has changed, but the qdisc may have had a part. With 2 s, nine of nine passed.
 
 ## Counts
 
@@ -40,7 +42,13 @@ Each is of runs of one file. The cures were not measured apart.
 
 | | Before | After |
 |---|---|---|
-COUNTS
+| Four at a time on six cores | 1 of 52 failed, at a load of up to 35 | 1 of 81, at a load of about 90 |
+| Six at a time, at a load of about 100 | | 2 of 55, before the cures for `programs` and the qdisc |
+| A pause of 300 ms every 3 s | 19 of 35 | Not run |
+| A pause of 120 ms every 2 s | Not run | 8 of 35, midway. Two were the large lab's start, below, and the others were then mended. |
+| `independent.kernel`, two at a time on six cores | Not run | 0 of 10 |
+| The same beside six other tests | Not run | 3 of 12. Its nodes suspected each other for seconds, so it now gets 16 job slots. |
 
 **What is left.** A stall of 200 ms makes nodes suspect each other. A host may then rightly refuse a newcomer, and a flood's defence changes, so a test can still fail.
+The one failure of the first row was an agent's restart that outlasted the promised 5 s, while something held the lock almost throughout for 6 s. We did not find out what.
 A large lab does not start while BFD trips every two seconds, since its BFD is slowed only afterwards.

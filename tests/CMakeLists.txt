@@ -79,6 +79,7 @@ add_subdirectory(twin)
 add_subdirectory(independent)
 # A flood, and hundreds of players.
 set_tests_properties(kernel.flood kernel.site_loss PROPERTIES PROCESSORS 16)
+set_tests_properties(kernel.churn PROPERTIES RUN_SERIAL TRUE)
 
 # The longest start first, so that none is left to run on by itself.
 set_tests_properties(drill.spread drill.command PROPERTIES COST 30)

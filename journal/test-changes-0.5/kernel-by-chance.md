@@ -34,4 +34,6 @@ On a calm machine these checks are as strict as they were. On a busy one they ar
 - `gateways`: the known issue's 2 s stay on the wall clock, or a standstill would let it pass.
 - Sleeps of 0.3 to 0.7 s for a node to see a change are 0.7 s of running time. After an agent's restart, the tests wait until it says that it has started; `strict_host` then rests for 0.7 s, where it slept for 1.
 - `host_firewall` waits 2 s after it rewires a container, and `host_repair` for the filter on a new uplink. Neither sends in the first moment after those changes any more.
+- A new container is used only once the agent has its filter on the container's device. So no test sends to one in its first second any more, in which up to 4 ms of datagrams are lost.
+- `test_containers_networks_that_come_and_go_are_no_fault` has moved, unchanged, to `test_churn.py`.
 - New: `test_its_route_outlasts_a_long_wait_for_the_kernels_lock_on_network_changes`, which failed before its fix.

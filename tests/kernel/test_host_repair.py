@@ -68,17 +68,6 @@ def test_a_forwarder_restores_its_device_and_routes(lab, script):
         assert_go_on(old)
 
 
-def test_containers_networks_that_come_and_go_are_no_fault(lab: Lab) -> None:
-    def count_faults() -> int:
-        return sum(log.read_text().count("cannot carry players") for log in lab.folder.rglob("*.log"))
-
-    before = count_faults()
-    life = "ip link add br$i up type bridge; ip address add 172.20.$i.1/24 dev br$i; sleep 0.02"
-    death = "ip link set br$i down; ip link delete br$i"
-    shell(lab, f"for i in $(seq 8); do for _ in $(seq 50); do {life}; {death}; done & done; wait")
-    assert count_faults() == before
-
-
 def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
     pid = lab.start(HOST, "sh", "-c", "echo; exec sleep 60")
     pid.stdout.readline()
