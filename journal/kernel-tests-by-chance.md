@@ -42,7 +42,7 @@ Each is of runs of one file. The cures were not measured apart.
 
 | | Before | After |
 |---|---|---|
-| Four at a time on six cores | 1 of 52 failed, at a load of up to 35 | 1 of 81, at a load of about 90 |
+| Four at a time on six cores | 1 of 52 failed, at a load of up to 35 | 1 of 96, at a load of about 90 |
 | Six at a time, at a load of about 100 | | 2 of 55, before the cures for `programs` and the qdisc |
 | A pause of 300 ms every 3 s | 19 of 35 | Not run |
 | A pause of 120 ms every 2 s | Not run | 8 of 35, midway. Two were the large lab's start, below, and the others were then mended. |
@@ -50,5 +50,6 @@ Each is of runs of one file. The cures were not measured apart.
 | The same beside six other tests | Not run | 3 of 12. Its nodes suspected each other for seconds, so it now gets 16 job slots. |
 
 **What is left.** A stall of 200 ms makes nodes suspect each other. A host may then rightly refuse a newcomer, and a flood's defence changes, so a test can still fail.
-The one failure of the first row was an agent's restart that outlasted the promised 5 s, while something held the lock almost throughout for 6 s. We did not find out what.
+In the first row, the failure before was `site_loss`, with a refused newcomer while ten labs shared the six cores. We did not trace it, and nothing here cures it.
+The failure after was an agent's restart that outlasted the promised 5 s, while something held the lock almost throughout for 6 s. We did not find out what.
 A large lab does not start while BFD trips every two seconds, since its BFD is slowed only afterwards.
