@@ -6,6 +6,8 @@ set(pytest /usr/bin/python3 -B -m pytest -q)  # Debian's, which has python3-pyte
 set(fabric_cores 12)
 # A fabric in network namespaces has a few dozen players, and keeps one or two cores busy.
 set(namespace_cores 8)
+# A drill that leaves single deadlines to its twin.
+set(drill_cores 8)
 
 add_custom_target(unit_tests)
 
@@ -55,26 +57,26 @@ file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
 foreach(scenario ${scenarios})
   cmake_path(GET scenario STEM name)
   add_test(NAME drill.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/drill/real_time.py $<TARGET_FILE:flowfabric> ${scenario})
-  set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 180)
+  set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 180)
   # Every deadline in real time, for a quiet machine: ctest --test-dir build -C strict -L strict
   add_test(NAME strict.${name} CONFIGURATIONS strict COMMAND flowfabric drill ${scenario} --allow-known-issues --allow-excused)
   set_tests_properties(strict.${name} PROPERTIES LABELS strict RUN_SERIAL TRUE TIMEOUT 180)
 endforeach()
 add_test(NAME scripts.real_time COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_real_time.py)
-# These judge a delay of 50 ms, have 50 ms to spare, and start twelve processes at once.
-set_tests_properties(drill.rolling-restart drill.slow-router drill.all-forwarders-killed PROPERTIES RUN_SERIAL TRUE)
+# These judge a delay of 50 ms, and start twelve processes at once.
+set_tests_properties(drill.rolling-restart drill.all-forwarders-killed PROPERTIES RUN_SERIAL TRUE)
 add_test(NAME drill.command
          COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_drill_command.py)
-set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400
-                     ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
+set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 400
+                     ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")
 # It checks every packet, and so fails if the benchmarks' stand-ins no longer open a flow.
 add_test(NAME bench.engine COMMAND flowfabric-bench engine --millions 1 --packets 100000)
 add_test(NAME bench.capacity COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_capacity.py)
 add_test(NAME bench.cost COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_cost.py)
 add_test(NAME scripts.known_issues COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_known_issues_check.py)
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
-set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 400
-                     ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>")
+set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 400
+                     ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")
 add_subdirectory(twin)
 add_subdirectory(independent)
 # A flood, and hundreds of players.

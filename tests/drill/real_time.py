@@ -6,6 +6,7 @@ and so does anybody left hanging, a crash, a missed floor, one very late player,
 """
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -16,7 +17,7 @@ from typing import Any
 
 Tree = dict[str, Any]
 
-STATUSES_WITH_A_VERDICT = (0, 1, 3, 4)
+STATUS_OF = {"held": 0, "broken": 1, "void": 3, "excused": 4}
 FEW = 0.01  # Of the attempts. So many may lose a race that no stall explains.
 STALL_THAT_DELAYS_ALL_MS = 500
 STALL_THAT_REFUSES_ALL_MS = 2000
@@ -90,11 +91,19 @@ def failures_in(report: Tree, scenario: Tree) -> list[str]:
     return failures
 
 
+def verdict_of_twin(scenario: Path) -> str:
+    twin = subprocess.run(
+        [os.environ["DRILL_TWIN"], scenario], stdout=subprocess.PIPE, text=True, check=False
+    )
+    print(twin.stdout)
+    return twin.stdout.rpartition("verdict: ")[2].partition(";")[0].strip()
+
+
 def main(program: str, scenario: str) -> int:
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder) / "report.json"
         status = subprocess.run([program, "drill", scenario, "--report", path], check=False).returncode
-        if status not in STATUSES_WITH_A_VERDICT or not path.exists():
+        if status not in STATUS_OF.values() or not path.exists():
             print(f"FAILED the drill ended with status {status}, and no verdict")
             return 1
         report = json.loads(path.read_text())

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
+from real_time import STATUS_OF, failures_in, verdict_of_twin
 
 PROGRAM = os.environ["FLOWFABRIC"]
 SCENARIO = """
@@ -62,8 +63,12 @@ def merge(folder, machines):
 
 
 def expect_a_site_loss_that_held(folder, merged):
-    assert merged.returncode == 0, merged.stdout + merged.stderr
+    assert verdict_of_twin(folder / "scenario.toml") in {"held", "excused"}
+    assert "verdict: " in merged.stdout, merged.stderr
+    assert "was not seen" not in merged.stdout
     report = json.loads((folder / "report.json").read_text())
+    assert not failures_in(report, {}), merged.stdout
+    assert merged.returncode == (STATUS_OF | {"excused": 0})[report["verdict"]]
     connections = report["connections"]
     assert connections["peak"] >= 900
     assert connections["survived"] + connections["reset"] >= 0.9 * connections["opened"]

@@ -235,6 +235,13 @@ TEST(Checker, CatchesASilentConnectionThatCanNoLongerTalk) {
   EXPECT_THAT(violations(run_spoiled(silent(small_scenario()), 1s, 1h, drop)), ElementsAre(1, 0, 0, 0, 0));
 }
 
+TEST(Checker, TellsAHangFromALateByte) {
+  EXPECT_EQ(run_spoiled(small_scenario(), 1s, 1h, drop)[Count::kLeftHanging], 1);
+  const Figures late = run_spoiled(over_udp(small_scenario()), 1s, 2200ms, drop);
+  EXPECT_EQ(late[Count::kLate], 1);
+  EXPECT_EQ(late[Count::kLeftHanging], 0);
+}
+
 TEST(Checker, CatchesALateByteAtOneSecondAndNotBefore) {
   const auto delayed_by = [](Duration delay) {
     return violations(

@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from real_time import STATUS_OF, failures_in, verdict_of_twin
 
 ROLES = ["forwarder", "agent"]
 
@@ -130,7 +131,10 @@ def test_a_drill_runs_from_it(program, tmp_path):
           { at_ms = 1500, do = "site_down", site = 0 },
         ]
     """)
-    run(program, "drill", "drill.toml", "--allow-excused", "--report", "report.json", cwd=tmp_path)
+    assert verdict_of_twin(tmp_path / "drill.toml") in {"held", "excused"}
+    command = [program, "drill", "drill.toml", "--report", "report.json"]
+    status = subprocess.run(command, cwd=tmp_path, check=False).returncode
     report = json.loads((tmp_path / "report.json").read_text())
-    assert report["verdict"] in {"held", "excused"}
+    assert status == STATUS_OF[report["verdict"]]
+    assert not failures_in(report, {})
     assert report["connections"]["moved_survived"] > 0
