@@ -22,7 +22,7 @@ All 46 twins passed at once on the files' own seeds, in about 2 s each, and two 
 
 The last row is the widest gap. The likely cause is that a simulated process starts within 10 ms.
 
-[The real runs](test-changes-0.5/drill-twins.md) now allow a few misses, and more in proportion to the longest stall that the drill has measured. With the same freezes all 46 passed.
+[The real runs](test-changes-0.5/drill-twins.md) now allow a few misses, and more in proportion to the longest stall that the drill has measured. With the same freezes all 46 passed. With one freeze of 600 ms, 45 did: in `forwarder-churn` a forwarder took 6.2 s to catch up, which we have not traced.
 We had guessed that some floors lay near their means. None came close in those runs, so all are unchanged.
 
 ## What the twins found

@@ -24,6 +24,8 @@ In this table S is the longest time for which a core, or the lab's own workers, 
 
 The small drills inside `drill.command`, `drill.spread` and `package` changed in the same way. The twin must give the verdict that the test used to demand. The real run must pass the table, and exit with the status that belongs to its own verdict.
 
+`independent.drills` runs its two plans in both ways (tests/independent/twins.py). Both judges read the twin's history as strictly as they read the real one before. In the real run, the table takes the place of the independent judge's promises of delay, reset, partition, answer and refusal. Its other promises, its comparison with the report and its forgeries stay.
+
 **What is less strict.** A twin has the real engine, but a model of etcd and of src/node. A fault in those parts that makes a few players slightly late, or refuses a few, now fails only `strict.NAME`. The same holds for the code that spreads a drill over machines, which has no strict form. In particular:
 
 - A twin's handover takes no time, so `rolling-restart`'s 50 ms is still judged in real time, with twice S added.

@@ -1,11 +1,20 @@
 #include "tests/twin/load.h"
 
 namespace ff::lab::twin {
+namespace {
+
+Plan plan_with_history(const Scenario& scenario) {
+  Plan plan(scenario, 1);
+  plan.keep_history = true;
+  return plan;
+}
+
+}  // namespace
 
 Load::Load(sim::World& simulation, sim::Fleet& fleet, const Scenario& scenario)
     : simulation_(simulation),
       fleet_(fleet),
-      plan_(scenario, 1),
+      plan_(plan_with_history(scenario)),
       world_(scenario),
       clients_(plan_, 0, world_, *this, now()),
       servers_(plan_, 1, world_, *this, now()) {
@@ -69,6 +78,10 @@ Outcome Load::finish() {
   for (int host = 0; host < std::ssize(accepted); ++host)
     tally.breakdown.add_host(host, accepted[host], world_.record, world_.zero, world_.stop);
   return outcome_of(tally, world_.record.sites());
+}
+
+void Load::write_history(const std::filesystem::path& directory) {
+  clients_.judge().history().write(directory, plan_.scenario, world_.record, world_.zero);
 }
 
 }  // namespace ff::lab::twin

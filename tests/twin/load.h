@@ -25,6 +25,7 @@ class Load final : private Outlet {
   void stop_clock() { world_.stop = now(); }
   bool settled() const { return clients_.is_settled(now()); }
   Outcome finish();
+  void write_history(const std::filesystem::path& directory);
 
  private:
   Time now() const { return simulation_.now(); }

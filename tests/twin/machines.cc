@@ -36,8 +36,7 @@ void Machines::add(size_t node) {
   const NodePlace& place = layout_.nodes[node];
   load_.add(place);
   if (is_host(node)) {
-    if (place.backends != topology_.backends_per_host)
-      throw std::runtime_error("the simulator's hosts all have the same number of backends");
+    world_.plan.backends_per_host = place.backends;  // The new host reads it.
     fleet_.add_host(place.site);
     processes_[node] = &fleet_.hosts.back();
   } else {

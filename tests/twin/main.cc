@@ -41,7 +41,6 @@ sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
   };
   sim::Plan plan{.settings = settings_of(Role::kForwarder),
                  .spare_sites = static_cast<size_t>(topology.spare_sites),
-                 .backends_per_host = static_cast<size_t>(topology.backends_per_host),
                  .routes_outlast_pauses = true};  // The drill's router takes them away itself.
   plan.host_settings.emplace(settings_of(Role::kAgent)).max_flows = kMostHolds;
   plan.sites.assign(topology.sites,
@@ -54,7 +53,7 @@ class Twin {
   Twin(const Scenario& scenario, std::ostream* trace)
       : scenario_(scenario), world_(scenario.seed, plan_of(scenario, layout_), trace) {}
 
-  nlohmann::ordered_json run() {
+  nlohmann::ordered_json run(const std::filesystem::path& history) {
     for (const Role role : {Role::kForwarder, Role::kAgent}) {
       machines_.launch(role);
       await("the fabric did not get ready", [this] { return machines_.are_ready(); });
@@ -70,7 +69,9 @@ class Twin {
 
     Measurements measured{.relay = links_.figures, .events = events_.size()};
     machines_.measure(measured);
-    return make_report(scenario_, load_.finish(), measured);
+    const Outcome outcome = load_.finish();
+    if (!history.empty()) load_.write_history(history);
+    return make_report(scenario_, outcome, measured);
   }
 
  private:
@@ -110,18 +111,21 @@ class Twin {
 int main(int argc, char** argv) try {
   std::filesystem::path file;
   std::filesystem::path report_file;
+  std::filesystem::path history;
   std::optional<uint64_t> seed;
   bool traces = false;
   CLI::App app("Runs a drill's scenario in virtual time");
   app.add_option("scenario", file)->required();
   app.add_option("--seed", seed, "In place of the scenario's seed");
   app.add_option("--report", report_file, "Write every figure as JSON");
+  app.add_option("--history", history, "Keep what clients and servers saw in this directory");
   app.add_flag("--trace", traces, "Print every message between the nodes");
   CLI11_PARSE(app, argc, argv);
 
   ff::lab::Scenario scenario = ff::lab::read_scenario(file);
   scenario.seed = seed.value_or(scenario.seed);
-  const nlohmann::ordered_json report = ff::lab::twin::Twin(scenario, traces ? &std::cout : nullptr).run();
+  const nlohmann::ordered_json report =
+      ff::lab::twin::Twin(scenario, traces ? &std::cout : nullptr).run(history);
   std::cout << ff::lab::summarize(report);
   if (!report_file.empty()) ff::lab::write_text(report_file, report.dump(2));
   return report.at("only_known_issues") == true && report.at("verdict") != "void" ? 0 : 1;
