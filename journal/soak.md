@@ -46,3 +46,29 @@ So it does not show that the deadlines hold, and needs a quiet machine. A run at
 
 A run at b7d8a69 (seed 440002) had eight cores of a machine that was as busy. Its verdict is `broken`. Of 1.63 million connections none was wrongly reset, misrouted or refused in a calm,
 no vote or hold was left, and memory was flat. But 13,352 deliveries and 415 resets were late, the latter by up to 0.53 s, and 2,017 attempts had no answer. The lab itself was up to 2.5 s late. These were not traced.
+
+## 0.5.0
+
+The soak now also adds and removes a seventh site, and changes the copies. One run of 3ee47cd0 had five cores of a busy machine. **They did not carry it, and its verdict is `void`:**
+it took 4.3 cores in the mean, and in its second half the lab was up to 10 s late. So it says nothing about deadlines.
+
+| | |
+|---|---|
+| Connections | 1.63 million, of which 264,252 moved and survived |
+| Second servers, doubled datagrams, strays | 0 |
+| Late deliveries, resets and answers; calm refusals | 269,747, 20,834 and 117,198; 12,632 |
+| Resets of players whose server lived | 1,527 |
+| Holds and votes left | 108 and 756, which were not traced |
+
+Of those resets, 1,154 followed four restarts in which a starved agent took 1.1 to 1.4 s to come back. A drill's host has no kernel to answer for it, so it was taken for dead.
+The other 373 came 4 to 10 s after the start of three isolations of a site. We read them as resets of the split that the late lab took in after its end, and did not prove that.
+
+| Mean memory of the nodes that lived throughout, MiB | 10 min | 15 | 20 | 25 | 30 | With no load |
+|---|--:|--:|--:|--:|--:|--:|
+| Six forwarders | 57.5 | 57.4 | 57.1 | 60.4 | 64.6 | 56.1 |
+| Six agents | 38.2 | 39.1 | 39.9 | 41.2 | 41.5 | 40.5 |
+
+The forwarders' peaks reached 76 MiB in the first half and 72 in the second, and they gave their growth back. The agents gained about 3 MiB while the fleet grew by nine nodes. This run cannot tell that from a slow leak.
+
+**The soak's twin in virtual time gave no verdict.** After 17 minutes it stopped, because a host of the removed site gave up its connections. That is the twin's own fault, and one `site_remove` with 200 s after it shows the same:
+it retires the site's empty hosts without stopping them. Its `site_add` also leaves the site drained. Two runs at a tenth of the load were stopped unfinished after about six minutes.
