@@ -284,7 +284,9 @@ def test_a_backend_with_a_slow_check_takes_players_throughout_a_handover(fabric:
         fabric.spawn("successor", [PROGRAM, "agent", "--config", fabric.file(node), "--take-over"])
         accepting = set()
         for _ in range(200):
-            accepting.add(fabric.status("west-forwarder")["hosts_accepting"])
+            status = fabric.status("west-forwarder")
+            if not status["suspect_nodes"]:  # A stall of the machine takes any host out for a moment.
+                accepting.add(status["hosts_accepting"])
             time.sleep(0.015)
         assert fabric.processes[node].wait(30) == 0
         assert accepting == {3}

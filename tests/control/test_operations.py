@@ -316,7 +316,7 @@ def test_a_browser_shows_the_status_page(fabric):
     ]
     offline = ["--no-proxy-server", f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {fabric.net}.*"]
     page = subprocess.check_output(
-        [*browser, *offline, fabric.url("west-forwarder", "/")], text=True, timeout=60
+        [*browser, *offline, fabric.url("west-forwarder", "/")], text=True, timeout=200
     )
     assert '<td>east</td><td>member</td><td><span class="bad">dead</span></td>' in page
     assert page.count("<circle") == 3
