@@ -73,6 +73,27 @@ TEST(OlderTable, IsGivenUpThoughItsAgentStallsBeforeItsFirstBeat) {
   }
 }
 
+// The host has lately sent its beats there, while its own monitor was silent.
+TEST(OlderTable, IsGivenUpThoughAnotherSitesMonitorAnswersFirst) {
+  for (Duration since = 100ms; since <= 500ms; since += 100ms) {
+    DoubtedTable host;
+    const auto stall_own_monitor = [&](Duration span) {
+      host.fabric.paused = {1};
+      host.fabric.run_for(span);
+      host.fabric.paused.clear();
+    };
+    stall_own_monitor(400ms);
+    host.fabric.run_for(since);
+    const Owned older = host.save();
+    host.open_flows(100ms);
+    std::ranges::copy(older, host.fabric.table(DoubtedTable::kHost).begin());
+    host.restart();
+    stall_own_monitor(120ms);
+    host.fabric.run_for(500ms);
+    EXPECT_TRUE(host.fabric.agent(DoubtedTable::kHost)->finished()) << to_ms(since);
+  }
+}
+
 TEST(OlderTable, TheLatestIsKeptWheneverItsAgentsEnd) {
   DoubtedTable host;
   host.open_flows(200ms);

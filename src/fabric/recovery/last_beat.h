@@ -21,7 +21,7 @@ class LastBeat {
 
   // Nothing on this machine shows that the table is the latest. Before the first beat.
   void doubt() { is_doubted_ = waits_ = true; }
-  // For the first view, or for as long as that takes if any monitor has one.
+  // For its own site's first view, or for as long as that takes if any monitor has one.
   bool waits() const { return waits_; }
   bool is_trusted() const { return !waits_ && !is_outdated_; }
   bool is_outdated() const { return is_outdated_; }
@@ -38,11 +38,12 @@ class LastBeat {
     return sent;
   }
 
-  void on_view(const msg::View& view) {
+  // Another site's monitor may have had only earlier beats, so it cannot vouch for the table.
+  void on_view(const msg::View& view, bool is_local) {
     if (!is_doubted_ || view.touched == 0) return;
     const Time heard = from_wire(view.touched);
     is_outdated_ |= heard > known_ && heard < started_;
-    waits_ = waits_ && is_outdated_;
+    waits_ = waits_ && (is_outdated_ || !is_local);
   }
 
  private:
