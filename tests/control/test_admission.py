@@ -32,6 +32,8 @@ def old_claims(fabric: Fabric) -> Iterator[list[str]]:
         do_GET = do_POST = answer  # noqa: N815
 
     fabric.kill(*fabric.nodes)
+    # Any other user's listener on that port number bars the token, and other tests have one on 7011.
+    fabric.edit("east-agent", ':7011"', ':7611"')
     record = json.loads(fabric.stored("fabric")["/flowfabric/fabric"]) | {"format": 1}
     del record["wire_version"], record["keys"]
     subprocess.check_call(
