@@ -219,7 +219,10 @@ def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric) -> None:
     fabric.player_of("west")
     assert fabric.status(AGENT)["self"]["id"] == before
     fabric.edit(AGENT, '"saved"', '"west-state"')
-    fabric.restart(AGENT)
+    fabric.kill(AGENT)
+    # A reader of /proc can keep a dead process's locks for a moment, and it then seems to run on.
+    subprocess.run(["flock", "--timeout=60", saved / "table", "true"], check=True)
+    fabric.start(AGENT)
     assert eventually(lambda: fabric.status(AGENT))["self"]["id"] != before
 
 
