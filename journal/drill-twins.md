@@ -29,6 +29,10 @@ We had guessed that some floors lay near their means. None came close in those r
 
 Ten other seeds for each file gave one failure in 460 runs: `partition-after-lag` with seed 19 refused a newcomer just after the heal. That is the symptom that had failed `drill.partition`, and the fix for that one cures it.
 
+The planted bug `07-silence-is-death` fails two of the four twins that we tried: `short-stalls` with 6 wrong resets, and `udp-passes-a-split` with 748. `07-cut-without-stay` passes the three that we tried. We ran neither in real time, and no planted bug that causes only lateness.
+
+Four real drills now run at once, not two. All 49 tests of the label then took 231 s on six cores, in one run.
+
 ## The late player of `lossy-network`
 
 Its handshake had taken 265 ms on a path of 60 ms, so its first timeout was 521 ms where a perfect fabric's would have been 292. It then lost two packets in a row on its own link, and was 135 ms late.

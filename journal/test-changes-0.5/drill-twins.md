@@ -31,3 +31,5 @@ The small drills inside `drill.command`, `drill.spread` and `package` changed in
 - A twin's handover takes no time, so `rolling-restart`'s 50 ms is still judged in real time, with twice S added.
 - A twin's processes start within 10 ms, no wall clock steps, and etcd's members keep no disk.
 - A path cut for one 4-tuple cuts the whole path, which is harder.
+
+The margins count all attempts, not only those that a fault touched. So after one stall of 50 ms every moved player may be 3 s late in most real runs, and after 150 ms in nearly all. A void run can pass.
