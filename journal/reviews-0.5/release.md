@@ -20,10 +20,10 @@ A crowd is about 3,000 players on Linux's sockets, who send 13,000 messages a se
 |---|---|---|
 | One server, every byte right, no datagram twice (B2, B7) | Held | The one report of a second server was the judge's mistake: see below. |
 | No wrong reset | Held, but for stated limits and **one starved run** | Four simulations met the limits of an isolated site or of a client that visits both sides. The starved run reset 11 live connections. |
-| At most 1 s of added delay (B1, B6) | **Broken** | In the drills at the very edge of the guarantee, 24 connections were late; those that we read had 1.07 to 1.09 s. Other drills had a few at 1.01 to 1.3 s. Simulations with one fault had none. |
+| At most 1 s of added delay (B1, B6) | **Broken** | In the drills at the very edge of the guarantee, 24 connections were up to 1.2 s late. Other drills had a few at 1.01 to 1.3 s. Simulations with one fault had none. |
 | A reset within 2 s (B3) | Held for a lone site's loss, except on overloaded cores. **Broken** in splits and under overlapping faults. | The drills' late resets that we read were of quiet TCP clients in a split, or of a death in a split, which are known issues. We did not read the 177 of a drill whose nodes stuttered. Three simulated cuts were late; seed 9401150 is not recognised, and we did not trace it. |
 | An answer within 2 s (B4) | **Broken** narrowly | Two simulations with one fault took 2.01 and 2.13 s; the first, seed 9401146, is not recognised or traced. In drills that killed every forwarder, UDP flows took up to 2.07 s. |
-| Load does not disturb open connections (B5, B8, overload) | **Not shown** | On overloaded cores three drills were void, with 33 to 65 late connections each and refusals in a calm. None had a wrong answer. We could not overload one forwarder alone. |
+| Load does not disturb open connections (B5, B8, overload) | **Not shown** | On overloaded cores three drills were void, with 33 to 65 late connections each and refusals in a calm. One of them also had 891 late resets, and two figures of its report differed from its history. None had a wrong answer. We could not overload one forwarder alone. |
 | Kestrel's scale (B9) | Not checked | |
 | Returns with kept, old and empty disks; etcd down; drains; claims; handovers | Held | No run had a finding against a drain or a claim, or a wrong answer after a return. |
 | `service apply` | Held | Three crowds. A port was added as a site died, in 0.4 to 2.1 s. Refused files changed nothing. A forced removal ended about 300 players within 1.7 s, and all later ones were refused. |
