@@ -29,6 +29,7 @@ Entries from before 0.5.0 use these names:
 - [A lost offer, and an admission that comes twice](lost-offers.md) (0.4.0)
 - [Making the Spin model small enough to run on every commit](model.md) (0.1.0)
 - [Panels: a few sites vote on each shard](panels.md) (0.5.0)
+- [A refusal just after a split had ended](refused-after-a-split.md) (0.5.0)
 - [A reset on a reused tuple](reused-tuples.md) (0.1.0)
 - [A far client's second SYN was refused late](second-syn-in-a-lag.md) (0.4.0)
 - [A round that switched to a stale rival](stale-rival.md) (0.1.0)
@@ -199,6 +200,7 @@ Entries from before 0.5.0 use these names:
 
 - [An agent that moved while etcd was down lost its players](a-move-without-etcd.md) (0.4.0)
 - [A restored hold of a flow that had ended](a-restored-hold.md) (0.5.0)
+- [A table whose agent was away for 15 s](absent-agents-table.md) (0.5.0)
 - [Serving before etcd answers](caretaker.md) (0.2.0)
 - [When every forwarder is killed, again](every-forwarder.md) (0.2.0)
 - [An agent with a large table could not restart in time](large-table-restarts.md) (0.4.0)
@@ -349,8 +351,9 @@ Entries from before 0.5.0 use these names:
 
 ## Speed and memory
 
-**Read first:** [What limits the connections a core](capacity.md) (0.1.0)
+**Read first:** [The figures of 0.5.0](figures-0.5.md) (0.5.0)
 
+- [What limits the connections a core](capacity.md) (0.1.0)
 - [What an agent costs](agent-cost.md) (0.5.0)
 - [The baseline](baseline.md) (0.1.0)
 - [Comparing with `baseline` and with Katran](comparing.md) (0.2.0)
@@ -414,10 +417,12 @@ Entries from before 0.5.0 use these names:
 - [A known issue could hide a regression, and a broken test could pass for one](bounded-known-issues.md) (0.4.0)
 - [A shorter CI, and two cores](ci-time.md) (0.3.0)
 - [A review of the code's design](code-review.md) (0.1.0)
+- [Twins of the drills in virtual time](drill-twins.md) (0.5.0)
 - [The drills that failed by chance, run again](drills-by-chance.md) (0.4.0)
 - [Fuzzers that fail by chance](fuzzing-by-chance.md) (0.5.0)
 - [The independent check](independent-check.md) (0.1.0)
 - [The independent check of 0.3.0](independent-check-0.3.md) (0.3.0)
+- [Kernel tests that failed by chance](kernel-tests-by-chance.md) (0.5.0)
 - [What the linters and fuzzers cost, and what they found](linters-and-fuzzers.md) (0.1.0)
 - [Seven loosened checks are put back](loosened-checks.md) (0.3.0)
 - [`kernel.placement` failed by chance: the router lost the datagram](placement-by-chance.md) (0.5.0)
