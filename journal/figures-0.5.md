@@ -87,7 +87,7 @@ forwarder's `load_ahead` 3.1%. In the second second after the loss, the kernel's
 **Three copies cost the agents what they save the forwarders.** The forwarders took 57 to 58 core-seconds against 63 to 67, and the
 agents 69 to 70 against 55 to 59. No agent's counter differs enough to explain it. In a profile, `ComingPackets::begin` grows from 6.8%
 to 18.3%. So the same lookups in the table of holds take longer. With 325,000 connections a host, the agents took 8.9 cores against 5.3.
-Our guess, not tested, is that a host then gets flows of only some shards, and that their hashes crowd into a part of its table.
+`HoldIndex` orders its entries by shard first. So the likely cause, found by reading and not tested, is that a host then gets flows of only some shards, which crowd into a part of its index.
 That profiled run also refused 8,523 in a calm.
 
 ## Not measured
