@@ -150,3 +150,19 @@ Run 12 refused nobody in the 29 s before the loss. Half of its calm refusals cam
 **The question.** Every large run so far had emulated links, and a loss that the lab carried out itself. Do the promises hold for three million connections when the delays between sites are real, and a site's machines really fall silent?
 One machine cannot show that, and columns cannot either. The smallest fleet that can has two machines of 6 cores for each site, and eight of 4 cores for the players, so that none sends more than 0.7 Gbit/s.
 The scenario is a tenth of Kestrel without its lag of membership, which needs emulated links. One run has the loss of power, and one a cut of 5 s. A run is void by the drill's own rules, or if its fault is not seen.
+
+All three runs are of commit 9164dc86, with 24 forwarders, 24 hosts and `batch_ms = 3`.
+
+| Run | Machines | Fault | Verdict | What happened |
+|---|--:|---|---|---|
+| 13 | 20 | A cut | **Void:** the load tools were behind | Machines sent up to 1.6 Gbit/s and lost packets. Nobody was misrouted, 1.4 million were late, 231,000 were refused in a calm, and 2 hung from before the fault. We did not trace those two. |
+| 14 | 36 | A loss of power | Valid, and broken by lateness | Nobody was misrouted, hung or refused in a calm. The last of 503,161 resets came after 1,770 ms. Of 12.3 million, 6,654 were late and 150 waited over 2 s for an answer. |
+| 15 | 36 | A cut | **Void:** its clock never started | One players' machine lost half of its cores to its host, and opened only 99% of its share. |
+
+Our wrong guess was the traffic. We had counted the players' packets once, but in this layout most of them cross between machines twice, and the replies once more. Four machines a site and twelve for the players brought each to 0.4 Gbit/s.
+Run 14's machines were hardly busy, but several lost one or two cores to their hosts, and the unanswered connections that were listed all began before the fault. A real cut at this size has no valid run.
+
+## The release, in columns
+
+**The question.** The last valid run in columns had the spinning timer, and the fix for congested machines has only been simulated. What does the release carry through a loss when each column has room, with 350,000 connections?
+Three tenths of Kestrel then takes 26 columns, so we ask for 30 machines. The whole is run again only if this has no calm refusal and no late reset, since it would otherwise only repeat run 12.
