@@ -166,3 +166,16 @@ Run 14's machines were hardly busy, but several lost one or two cores to their h
 
 **The question.** The last valid run in columns had the spinning timer, and the fix for congested machines has only been simulated. What does the release carry through a loss when each column has room, with 350,000 connections?
 Three tenths of Kestrel then takes 26 columns, so we ask for 30 machines. The whole is run again only if this has no calm refusal and no late reset, since it would otherwise only repeat run 12.
+
+Of the 30 machines 17 were fit. Both runs are of commit 9164dc86, with six copies and `trunk_gap_us = 150`. **Both are void, so the question stays open, and we did not run the whole again.**
+
+| Run | Columns | Connections | What happened |
+|---|--:|--:|---|
+| 16 | 25 | 9.0 million | Its clock never started. Four machines were losing three or four cores to their hosts, and one of them opened only 93% of its share. |
+| 17 | 21, without those four | 6.0 million | The load tools were behind. Two other machines now lost 3.6 and 4.2 cores on average. The vetting had ranked them second and fifth best, so we had given them monitors. |
+
+Run 17 misrouted nobody, but 1.9 million were refused in a calm, 819,000 were late, and 3,424 still hung at the end. The dead site got its verdict only after six seconds, and the median reset took 4.4 s.
+That fits the known issue of starved monitors, though we did not trace it. The hung connections cannot be told apart from the lab's own lateness, which reached 7 s on those machines.
+Our wrong guess was that leaving out one run's starved machines would clean the next. The stolen time moves between machines within minutes.
+
+**Where it stands.** The largest valid run is still run 8. To go further needs machines whose cores are their own, or a fabric that takes a slow forwarder's shards and monitor's duty away from it. The second changes the protocol.
