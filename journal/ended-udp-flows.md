@@ -13,6 +13,6 @@ A home now counts UDP's votes apart, up to twice `max_flows`. A gate keeps a six
 | A gate's table with a full share for each protocol | Not built. It changes the file, which must outlive an upgrade. |
 
 What is left: a flow that has ended looks like one that pauses for 299 s, so no finite table can evict it, and new UDP flows are refused at the limit.
-On a host that is that full, TCP has only its sixteenth. [The sizing](../docs/reference/scale.md#short-udp-flows) keeps clear of both.
+On a host that is that full, TCP has only its sixteenth. [The sizing](../docs/operate/sizing.md#short-udp-flows) keeps clear of both.
 
 Tests: `EndedUdpFlows`, of which `ThatHadOnlyPausedKeepTheirHostsThoughTheTablesAreFull` is the twin, and `KnownIssueEndedUdpFlows.LeaveRoomForNewUdpFlows`.
