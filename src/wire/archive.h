@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 6;
+constexpr uint32_t kHandoverVersion = 7;
 
 class Archive {
  public:
