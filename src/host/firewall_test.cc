@@ -102,16 +102,17 @@ std::string FirewallTest::send(bool v4) {
   if (device == devices.end()) return "";
   const Endpoint source{way->source, kSourcePort};
   programs_.map<uint32_t, bpf::FirewallTrial>("trials_map")
-      .put(v4 ? 1 : 0, {device->first, device->second.hardware_address, source});
+      .put(v4 ? 1 : 0, {device->first, device->second.hardware_address, source, secret_});
 
   std::array<uint8_t, kMaxHeaderBytes> buffer{};
   const auto inject = [&](Bytes packet) { run_tc_program(programs_.program("injecting"), v4, packet); };
   for (Flow& flow : flows) {
     flow.client = source;
     if (flow.is_tcp()) {
-      inject(build_tcp(buffer, flow, Direction::kToServer, {.flags = tcp::kSyn, .window = UINT16_MAX}));
       inject(build_tcp(buffer, flow, Direction::kToServer,
-                       {.seq = 1, .ack = 1, .flags = tcp::kAck, .window = UINT16_MAX}));
+                       {.seq = secret_, .flags = tcp::kSyn, .window = UINT16_MAX}));
+      inject(build_tcp(buffer, flow, Direction::kToServer,
+                       {.seq = secret_ + 1, .ack = 1, .flags = tcp::kAck, .window = UINT16_MAX}));
     } else {
       inject(build_udp(buffer, flow, Direction::kToServer, {}));
     }

@@ -2,6 +2,8 @@
 // the default route, and looked for at the TUN device, where they end.
 #pragma once
 
+#include <sodium.h>
+
 #include "io/bpf_object.h"
 #include "io/netlink.h"
 #include "io/network_watch.h"
@@ -43,6 +45,7 @@ class FirewallTest {
   Netlink netlink_;
   std::array<Family, 2> families_{{{.v4 = true}, {.v4 = false}}};
   std::optional<NetworkFault> fault_;
+  const uint32_t secret_ = randombytes_random();
   Time due_{};
   unsigned turns_ = 0;
 };

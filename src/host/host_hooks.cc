@@ -174,7 +174,7 @@ std::string HostHooks::restore_targets(const std::map<unsigned, Device>& devices
   } catch (const std::system_error& error) {
     if (load_once(state_.has_targets) != 0) return error.what();
   }
-  return target_watch_.fault(targets_);
+  return "";
 }
 
 // A device with neither an address nor a gateway leads to no player, but may lead to a container. It is tried

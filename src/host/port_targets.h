@@ -46,7 +46,6 @@ class PortTargets {
 
   // These are for the thread that watches the network.
   void set_devices(const std::map<unsigned, Device>& devices);
-  bool is_named(const bpf::PortKey& port) const { return named_for(port).has_value(); }
   // It grows when a port gets a target. It is 1 once the file has been read, and 0 before that.
   uint64_t changes() const { return changes_; }
 

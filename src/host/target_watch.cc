@@ -1,7 +1,5 @@
 #include "host/target_watch.h"
 
-#include <fmt/format.h>
-
 #include "fabric/base/timing.h"
 
 namespace ff {
@@ -12,7 +10,6 @@ constexpr Duration kCallAnsweredWithin = 150ms;
 constexpr Duration kTargetSilentFor = kOutageAllowed + 200ms;
 constexpr uint32_t kFewestUnansweredCalls = 4;  // The agent itself may have been paused.
 constexpr Duration kBetweenListsOfKept = 10s;
-constexpr uint32_t kUnclearForS = 10;
 // The host's NAT may be about to lead a new flow's datagram to the port's next server.
 constexpr uint32_t kStrandedForMs = 100;
 constexpr auto kStrandedLifeMs = static_cast<uint32_t>(kLinger / 1ms);
@@ -27,7 +24,6 @@ TargetWatch::TargetWatch(const Config& config, const BpfObject& programs)
       questions_(programs.map<bpf::FlowKey, bpf::Question>("questions_map")),
       doubted_(programs.map<IpAddress, bool>("vanished_map")),
       stranded_(programs.map<bpf::FlowKey, bpf::Stranded>("stranded_map")),
-      unclear_(programs.map<uint32_t, bpf::UnclearPort>("unclear_map")),
       file_(config.agent.state_dir / "flow-targets") {}
 
 std::vector<Flow> TargetWatch::look(const PortTargets& ports, const std::map<unsigned, Device>& devices) {
@@ -191,19 +187,6 @@ std::vector<Flow> TargetWatch::find_stranded() {
     }
   }
   return stranded;
-}
-
-std::string TargetWatch::fault(const PortTargets& ports) const {
-  const bpf::UnclearPort last = unclear_.at(0);
-  if (last.seen_at_s == 0 || bpf::coarse_s() > last.seen_at_s + kUnclearForS) return "";
-  if (ports.is_named(last.port)) {
-    unclear_.put(0, {});
-    return "";
-  }
-  return fmt::format(
-      "this host's NAT {} {}, so the agent cannot learn that port's target: set backend.target",
-      last.is_spread != 0 ? "chooses among several servers for" : "hides the players of",
-      last.port.end.to_string());
 }
 
 }  // namespace ff

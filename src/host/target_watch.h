@@ -19,8 +19,6 @@ class TargetWatch {
   // For the thread that watches the network. Returns the UDP flows that have sent to a vanished target since
   // the last look.
   std::vector<Flow> look(const PortTargets& ports, const std::map<unsigned, Device>& devices);
-  // Empty unless the host's NAT has lately led a port in a way that no target describes.
-  std::string fault(const PortTargets& ports) const;
 
   // For the packet thread: the TCP connections whose target has just vanished.
   std::vector<Flow> take_lost_connections();
@@ -52,7 +50,6 @@ class TargetWatch {
   BpfMap<bpf::FlowKey, bpf::Question> questions_;
   BpfMap<IpAddress, bool> doubted_;
   BpfMap<bpf::FlowKey, bpf::Stranded> stranded_;
-  BpfMap<uint32_t, bpf::UnclearPort> unclear_;
   RecordFile<KeptFlow> file_;
   Netlink netlink_;
   std::optional<NeighbourCalls> calls_;

@@ -21,9 +21,6 @@ namespace ff::bpf {
   const bool is_watched = watch->buffer != 0 && watch->kind < Watch::kDirect;
   const bool is_in_hand = is_watched && watch->flow.client == packet.source;
   if (is_in_hand && (watch->kind == Watch::kTurned || watch->kind == Watch::kTurnedSyn)) return true;
-  if (ticket == nullptr && is_watched && (kAsIs | watch->flow.end.port) == skb->tc_index &&
-      watch->flow.client.address != packet.source.address)
-    note_unclear({watch->flow.end, watch->flow.is_tcp}, false);
   hand.peer.end = packet.destination;
   const bool is_players = ticket != nullptr || is_in_hand;
   if (!is_players && !is_known_server(hand.peer)) return true;

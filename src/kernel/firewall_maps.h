@@ -14,7 +14,7 @@ struct FirewallTrial {
   uint32_t device = 0;
   std::array<uint8_t, 8> hardware_address{};
   Endpoint source;
-  uint16_t unused = 0;
+  uint32_t secret = 0;  // The SYNs' number, which a sender who forges that source does not know.
 };
 
 struct FirewallArrivals {

@@ -32,12 +32,15 @@ BPF_PROGRAM("tc") int noticing(__sk_buff* skb) {
       !outer.load_whole(at, port) || load_be<uint16_t>(port.data()) != trial->source.port) {
     return TC_ACT_UNSPEC;
   }
+  constexpr uint32_t kSeqAt = 4;
   constexpr uint32_t kFlagsAt = 13;
+  std::array<uint8_t, 4> seq{};
   std::array<uint8_t, 1> flags{};
   if (outer.protocol != headers::kTcp || !outer.load_whole(at + kFlagsAt, flags)) {
     __sync_fetch_and_add(&counts->datagrams, 1);
   } else if ((flags[0] & tcp::kSyn) != 0) {
-    __sync_fetch_and_add(&counts->syns, 1);
+    if (outer.load_whole(at + kSeqAt, seq) && load_be<uint32_t>(seq.data()) == trial->secret)
+      __sync_fetch_and_add(&counts->syns, 1);
   } else {
     __sync_fetch_and_add(&counts->acks, 1);
   }

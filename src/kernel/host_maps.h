@@ -67,12 +67,9 @@ struct Target {
   bool is_local = false;  // The address is one of the host's own.
 };
 
-// A port's target for new flows. The host's NAT spreads the port over several if it keeps coming back to one.
+// A port's target for new flows.
 struct PortTarget {
   Target target;
-  Endpoint anchor;
-  uint16_t returns = 0;
-  uint32_t anchored_at_s = 0;
 };
 
 // A flow keeps its target when its port gets another.
@@ -121,13 +118,6 @@ struct Question {
 struct Stranded {
   uint32_t first_at_ms = 0;
   uint32_t last_at_ms = 0;
-};
-
-// A port whose target cannot be learnt from the host's NAT.
-struct UnclearPort {
-  uint32_t seen_at_s = 0;
-  PortKey port;
-  uint32_t is_spread = 0;  // Or NAT hides the player behind one of the host's addresses.
 };
 
 // Both the agent and the kernel read and write this in place.

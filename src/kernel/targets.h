@@ -11,7 +11,6 @@ BPF_MAP_WITH_FLAGS(port_targets, ff::bpf::PortKey, ff::bpf::PortTarget, BPF_MAP_
 BPF_MAP(flow_targets, ff::bpf::FlowKey, ff::bpf::FlowTarget, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostKnownFlows);
 // The ports whose new targets the agent has yet to save.
 BPF_MAP(learnt, ff::bpf::PortKey, bool, BPF_MAP_TYPE_HASH, ff::bpf::kRecent);
-BPF_MAP(unclear, uint32_t, ff::bpf::UnclearPort, BPF_MAP_TYPE_ARRAY, 1);
 // The targets' addresses that have not answered the agent's last question, and the UDP flows that send to
 // them.
 BPF_MAP(vanished, ff::IpAddress, bool, BPF_MAP_TYPE_HASH, ff::bpf::kRecent);
@@ -59,25 +58,6 @@ inline bool has_given_up(const FlowKey& flow) {
   return !has_given_up(flow);
 }
 
-inline void note_unclear(const PortKey& port, bool is_spread) {
-  if (UnclearPort* last = unclear.find(0)) *last = {seconds_now(), port, is_spread};
-}
-
-// A container that restarts may get its old address back, but not three times in a few seconds.
-inline void count_return(const PortKey& key, PortTarget& port, const Target& next) {
-  constexpr uint32_t kWithinS = 4;
-  constexpr uint16_t kMostReturns = 2;
-  if (port.target.origin != Origin::kLearnt || next.origin != Origin::kLearnt) return;
-  if (seconds_now() > port.anchored_at_s + kWithinS) {
-    port.anchor = port.target.server;
-    port.anchored_at_s = seconds_now();
-    port.returns = 0;
-  } else if (next.server == port.anchor && port.target.server != port.anchor &&
-             ++port.returns > kMostReturns) {
-    note_unclear(key, true);
-  }
-}
-
 // A player's packet that we have left as it was has come to `target`. Only a new flow speaks for its port.
 [[gnu::noinline]] static inline void learn(const FlowKey& flow, const Target& target, uint32_t station,
                                            bool is_new) {
@@ -97,7 +77,6 @@ inline void count_return(const PortKey& key, PortTarget& port, const Target& nex
     port = port_targets.find(key);
   }
   if (port == nullptr || port->target.origin > Origin::kLearnt || port->target == target) return;
-  count_return(key, *port, target);
   port->target = target;
   if (target.origin != Origin::kNone)
     servers.put(server_key(target.server, flow.is_tcp != 0, target.is_local), target.is_local);

@@ -9,7 +9,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import Lab, let_nodes_look, read_greeting, readable, wait_until
+from harness import Lab, let_nodes_look, read_greeting, readable
 from one_host import (
     HOST,
     SilenceError,
@@ -403,7 +403,6 @@ def fresh_container(lab: Lab) -> str:
 
 
 def test_so_is_a_silent_container_in_another_zone_that_sees_its_player_masqueraded(lab: Lab) -> None:
-    """No target can be learnt for such a port, so the host takes no new players meanwhile."""
     container = fresh_container(lab)
     shell(lab, HOST, "nft add rule inet docker out udp dport 7000 masquerade")
     with (
@@ -413,8 +412,7 @@ def test_so_is_a_silent_container_in_another_zone_that_sees_its_player_masquerad
     ):
         server.bind(("", 7000))
         assert_all_arrive_and_draw_no_error(server, udp)
-    assert "backend.target" in lab.status(lab.backend(1, 0))["fault"]
-    wait_until(lambda: not lab.status(lab.backend(1, 0))["fault"], "the fault ends")
+    assert lab.status(lab.backend(1, 0))["fault"] == ""
     assert_served(lab)
 
 

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import os
-import select
 import signal
 import socket
 import subprocess
@@ -40,7 +39,6 @@ from strict_host import (
     restart_agent,
     shell,
     strict_host_lab,
-    wait_for_hosts,
 )
 
 BOX = "container 0 0"
@@ -421,20 +419,20 @@ def test_a_firewall_that_rejects_the_copies_of_those_replies_ends_no_connection(
 
 
 @both_kinds
-def test_nat_that_spreads_a_port_is_a_fault_until_a_target_is_named(lab: Lab, kind: int) -> None:
+def test_nat_that_spreads_a_port_serves_everybody_and_a_named_target_overrules_it(
+    lab: Lab, kind: int
+) -> None:
     spread = "th dport 7315 dnat ip to numgen inc mod 2 map { 0: 172.17.0.2, 1: 172.17.0.3 }"
     with nat_rules(lab, f"meta l4proto {{ tcp, udp }} {spread}"), contextlib.ExitStack() as stack:
         servers = [stack.enter_context(listen(lab, V4, kind, place, 7315)) for place in (BOX, OTHER_BOX)]
         for _ in range(8):
-            with contextlib.suppress(ConnectionRefusedError):
-                stack.enter_context(lab.connect(V4, kind, port=7315)).send(b"join")
-        wait_until(lambda: "backend.target" in agent_status(lab)["fault"], "the fault", patience_s=2)
-        assert select.select(servers, [], [], 0)[0] == servers
-        with backend_target(lab, at(2, ECHO_PORT)):
-            wait_until(lambda: not agent_status(lab)["fault"], "the fault ends", patience_s=2)
-            wait_for_hosts(lab, 1)
-            with lab.connect(V4, port=7315) as tcp:
-                read_greeting(tcp)
+            stack.enter_context(lab.connect(V4, kind, port=7315)).send(b"join")
+        for server in servers * 4:
+            assert (stack.enter_context(server.accept()[0]) if kind == TCP else server).recv(10) == b"join"
+        let_nodes_look()
+        assert agent_status(lab)["fault"] == ""
+        with backend_target(lab, at(2, ECHO_PORT)), lab.connect(V4, port=7315) as tcp:
+            read_greeting(tcp)
 
 
 @both_families
