@@ -29,14 +29,37 @@ ServerProcesses decode_processes(const json& list) {
   return processes;
 }
 
+HeldClaim decode_claim(json row, bool is_doubted) {
+  if (row.size() == 6) row.insert(row.end(), {false, json::array()});  // As version 0.3.0 wrote it.
+  if (row.size() == 8) row.push_back(false);
+  if (row.size() == 9) row.push_back(EtcdRevision::kNone);
+  if (row.size() == 10) row.push_back(json::array());
+  if (row.size() == 11) row.push_back(false);
+  if (row.size() == 12) row.push_back(HeldClaim::kUnknownServer);
+  const bool is_leased = row.at(11);
+  HeldClaim claim{.claimant = {row.at(2), row.at(3), decode_processes(row.at(7)), row.at(8)},
+                  .ttl_s = row.at(4),
+                  .confirmed = is_leased || row.at(6),
+                  .checked = is_leased,
+                  .is_doubted = is_doubted && !is_leased,
+                  .unread = row.at(9),
+                  .is_leased = is_leased,
+                  .server = row.at(12)};
+  for (const json& target : row.at(10))
+    claim.targets.push_back(Endpoint::parse(target.get<std::string>()).value());
+  if (row.at(5) && !claim.claimant.has_ended()) claim.renew();
+  return claim;
+}
+
 }  // namespace
 
 ClaimedPorts ports_of(const HeldClaims& claims) {
   ClaimedPorts ports;
   for (const auto& [port, claim] : claims) {
-    if (claim.confirmed && claim.ends == HeldClaim::kEnded)
-      ports.ended[claim.claimant.backend].push_back(port.port);
-    if (claim.is_leased && claim.ends == HeldClaim::kEnded) continue;
+    if (claim.ends == HeldClaim::kEnded) {
+      if (claim.confirmed) ports.ended[claim.claimant.backend].push_back(port.port);
+      continue;
+    }
     if (!claim.targets.empty()) ports.targets[port] = claim.targets;
     if (claim.is_dormant) continue;
     ports.all[claim.claimant.backend].push_back(port.port);
@@ -56,40 +79,30 @@ bool ClaimFile::try_to_own() {
   return file < 0 || flock(lock_.emplace(file).get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
-HeldClaims ClaimFile::load() const {
+HeldClaims ClaimFile::load() {
   std::ifstream file(path_);
   const bool doubted = !file.is_open();
   if (doubted) file.open(doubted_path_);
+  if (!file.is_open()) return {};
+  const auto attempt = [this](auto read) {
+    try {
+      read();
+    } catch (const std::exception& error) {
+      if (!std::exchange(is_damaged_, true)) spdlog::warn("{}: {}", path_.string(), error.what());
+    }
+  };
   HeldClaims claims;
-  try {
-    if (!file.is_open()) return {};
+  attempt([&] {
     const json stored = json::parse(file);
-    if (stored.at("host") != host_) return {};
-    for (json row : stored.at("claims")) {
-      if (row.size() == 6) row.insert(row.end(), {false, json::array()});  // As version 0.3.0 wrote it.
-      if (row.size() == 8) row.push_back(false);
-      if (row.size() == 9) row.push_back(EtcdRevision::kNone);
-      if (row.size() == 10) row.push_back(json::array());
-      if (row.size() == 11) row.push_back(false);
-      const bool is_leased = row.at(11);
-      HeldClaim& claim = claims[{row.at(0), row.at(1)}] = {
-          .claimant = {row.at(2), row.at(3), decode_processes(row.at(7)), row.at(8)},
-          .ttl_s = row.at(4),
-          .confirmed = is_leased || (row.at(6) && !doubted),
-          .checked = is_leased,
-          .unread = row.at(9),
-          .is_leased = is_leased};
-      for (const json& target : row.at(10))
-        claim.targets.push_back(Endpoint::parse(target.get<std::string>()).value());
-      if (row.at(5) && !claim.claimant.has_ended()) claim.renew();
-    }
+    if (stored.at("host") != host_) return;
+    for (const json& row : stored.at("claims"))
+      attempt([&] { claims[{row.at(0), row.at(1)}] = decode_claim(row, doubted); });
     for (const json& port : stored.value("lapsed", json::array())) {
-      HeldClaim& claim = claims.at({port.at(0), port.at(1)});
-      if (!claim.claimant.has_ended()) claim.ends = HeldClaim::kLapsed;
+      const auto claim = claims.find({port.at(0), port.at(1)});
+      if (claim != claims.end() && !claim->second.claimant.has_ended())
+        claim->second.ends = HeldClaim::kLapsed;
     }
-  } catch (const std::exception& error) {
-    spdlog::warn("{}: {}", path_.string(), error.what());
-  }
+  });
   return claims;
 }
 
@@ -100,8 +113,10 @@ void ClaimFile::save(const HeldClaims& claims) const {
     const auto& [backend, owner, processes, are_visible] = claim.claimant;
     json targets = json::array();
     for (const Endpoint& target : claim.targets) targets.push_back(target.to_string());
-    rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), claim.confirmed,
-                    encode_processes(processes), are_visible, claim.unread, targets, claim.is_leased});
+    const bool is_sure = claim.confirmed && !(claim.is_doubted && claim.is_live());
+    rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), is_sure,
+                    encode_processes(processes), are_visible, claim.unread, targets, claim.is_leased,
+                    claim.server});
     if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
   }
   replace_file(path_, json{{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}}.dump());

@@ -18,23 +18,47 @@ struct HeldClaim {
   using Clock = std::chrono::steady_clock;
   static constexpr Clock::time_point kEnded{};  // Its server has left.
   static constexpr Clock::time_point kLapsed = kEnded + Clock::duration{1};
+  static constexpr uint64_t kUnknownServer = 1;
 
   Claimant claimant;
   uint32_t ttl_s = 0;
   Clock::time_point ends = kEnded;
-  bool confirmed = false;   // etcd has it, and no release of it has been sent.
-  bool checked = true;      // Or only an earlier process has seen it in etcd.
+  Clock::time_point kept_until = kEnded;  // By a request that is under way, or whose outcome is not known.
+  bool confirmed = false;                 // etcd has granted it, so it may have players.
+  bool checked = true;                    // Or only an earlier process has seen it in etcd.
+  bool is_doubted = false;                // That process may have released it, with no room to note that.
+  bool is_at_gate = true;                 // With its last change.
+  bool has_intent = false;                // A request that was not granted may have left the port in etcd.
   bool is_dormant = false;  // It has lapsed and left etcd, and is kept only to notice its server's end.
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
   Targets targets{};
   Clock::time_point targeted_at{};
   bool is_leased = false;  // Its port is one of the host's leases, and stays in etcd when it ends.
   std::optional<Clock::time_point> rests_until{};  // Once such a claim has ended.
+  // Tells its server from others. It stays through renewals, new targets, and that server's claim after a
+  // lapse.
+  uint64_t server = kUnknownServer;
 
-  bool is_live() const { return ends > Clock::now(); }
+  // No server has had it. It only reminds the book to take the port out of etcd.
+  bool is_blank() const { return !confirmed && ends == kEnded; }
+  bool is_live() const { return ends != kEnded && std::max(ends, kept_until) > Clock::now(); }
+  bool is_in_force() const { return confirmed && !is_doubted && is_live(); }
   // Its server may still run, and have players.
   bool has_lapsed() const { return ends != kEnded && !is_live(); }
-  void renew() { ends = ttl_s == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(ttl_s); }
+  Clock::time_point full_term() const {
+    return ttl_s == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(ttl_s);
+  }
+  void renew() { ends = full_term(), kept_until = kEnded; }
+  // Its server could not renew it while the agent stood still, but may have done so since.
+  void make_up_for(Clock::time_point began, Clock::duration stall) {
+    for (Clock::time_point* until : {&ends, &kept_until}) {
+      if (*until > began && *until != Clock::time_point::max())
+        *until = std::min(*until + stall, full_term());
+    }
+  }
+  void lapse() {
+    if (is_live()) ends = kLapsed, kept_until = kEnded;
+  }
 };
 using HeldClaims = std::map<ServicePort, HeldClaim>;
 
@@ -68,9 +92,11 @@ class ClaimFile {
   // False while another process writes the file, as in a handover.
   bool try_to_own();
   // The servers could not renew while the agent was away, so each live claim gets its whole time again.
-  HeldClaims load() const;
+  HeldClaims load();
+  // The last load() could not read all of it.
+  bool is_damaged() const { return is_damaged_; }
   void save(const HeldClaims& claims) const;
-  // Makes load() take no claim for confirmed, until the next save(). It needs no room on the disk.
+  // Makes load() doubt every claim, until the next save(). It needs no room on the disk.
   void doubt() const;
 
  private:
@@ -79,6 +105,7 @@ class ClaimFile {
   std::filesystem::path lock_path_;
   NodeId host_;
   std::optional<Descriptor> lock_;
+  bool is_damaged_ = false;
 };
 
 }  // namespace ff

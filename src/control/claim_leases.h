@@ -21,6 +21,7 @@ class PortLeases {
   // Once the book has its file.
   void start();
   bool has(ServicePort port) const { return leases_.contains(port); }
+  std::vector<ServicePort> spare_ports(ServiceId service) const;
   // Up to `count` ports that the forwarders lead here, and that have no claim. From then on it keeps some
   // spare.
   std::vector<ServicePort> find_spare(ServiceId service, size_t count, ClaimsRead read);
@@ -40,7 +41,6 @@ class PortLeases {
   // Gives up the spare ports that their services no longer lease.
   void follow_services();
   bool fits(ServicePort port) const;
-  std::vector<ServicePort> spare_ports(ServiceId service) const;
   void balance(Store& store, ServiceId service);
   std::vector<ServicePort> choose_free(Store& store, ServiceId service, size_t count);
   void lease(Store& store, const std::vector<ServicePort>& ports);

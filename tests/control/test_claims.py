@@ -141,7 +141,7 @@ def test_a_stored_claim_that_etcd_lacks_is_not_vouched_for(fabric: Fabric) -> No
     subprocess.run(["etcdctl", "--endpoints", fabric.etcd, "del", "/flowfabric/claim/0/7777"], check=True)
     assert fabric.post(WEST, "/claim?ports=7777&ttl_s=0") == 200
     start_again(fabric)
-    eventually(lambda: fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 409, patience_s=3)
+    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 409
 
 
 def test_a_host_that_leaves_takes_its_claims_along(fabric: Fabric) -> None:

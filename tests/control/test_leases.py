@@ -11,7 +11,7 @@ from urllib.request import Request
 import loopback_fabric
 import pytest
 from loopback_fabric import DIRECT, SITES, Fabric, eventually, flowfabric
-from test_claimed_players import reaches_a_server
+from test_claimed_players import assert_goes_on, reaches_a_server
 
 EAST = "east-agent"
 
@@ -90,7 +90,7 @@ def test_nobody_else_can_name_a_leased_port(files: Fabric) -> None:
     eventually(lambda: full in on(fabric, "west-agent", "claim", "any", "--owner", "late", status=1))
 
 
-def test_a_claim_that_lapses_keeps_its_players_and_gives_up_its_lease(
+def test_a_claim_that_lapses_keeps_its_players_and_its_port_rests(
     files: Fabric, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     fabric = start(files, "20000-20999")
@@ -98,10 +98,25 @@ def test_a_claim_that_lapses_keeps_its_players_and_gives_up_its_lease(
     aim_at(monkeypatch, port)
     fabric.play(5000)
     claim_any(fabric, "match", ttl_s=1)
-    eventually(lambda: port not in states(fabric))
-    eventually(lambda: reaches_a_server(fabric, 5000))
+    eventually(lambda: states(fabric).get(port) != "claimed")
+    for _ in range(2):
+        time.sleep(2)  # A lease that is given up leaves etcd within a second.
+        assert states(fabric).get(port) == "ended"
+        assert not reaches_a_server(fabric, 5100)
+        assert_goes_on(fabric, 5000)
+        fabric.restart(EAST)
+        assert claim_any(fabric, "next") != port
     on(fabric, EAST, "release", "any", "--owner", "match")
     assert not reaches_a_server(fabric, 5000)
+
+
+def test_a_damaged_book_gives_out_no_port_that_may_have_a_match(files: Fabric) -> None:
+    fabric = start(files, "20000-20999")
+    port = claim_any(fabric, "match")
+    fabric.kill(EAST)
+    (fabric.folder / "east-state" / "claims.json").write_text("")
+    fabric.start(EAST)
+    assert port not in {claim_any(fabric, f"next-{number}") for number in range(17)}
 
 
 def test_any_port_needs_a_service_that_refuses_the_others(fabric: Fabric) -> None:
