@@ -419,9 +419,7 @@ def test_a_firewall_that_rejects_the_copies_of_those_replies_ends_no_connection(
 
 
 @both_kinds
-def test_nat_that_spreads_a_port_serves_everybody_and_a_named_target_overrules_it(
-    lab: Lab, kind: int
-) -> None:
+def test_nat_that_spreads_a_port_serves_all_and_a_named_target_overrules_it(lab: Lab, kind: int) -> None:
     spread = "th dport 7315 dnat ip to numgen inc mod 2 map { 0: 172.17.0.2, 1: 172.17.0.3 }"
     with nat_rules(lab, f"meta l4proto {{ tcp, udp }} {spread}"), contextlib.ExitStack() as stack:
         servers = [stack.enter_context(listen(lab, V4, kind, place, 7315)) for place in (BOX, OTHER_BOX)]
