@@ -119,6 +119,8 @@ bool Agent::is_starting() const { return false; }
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::has_gone_deaf() const { return false; }
 
+void Agent::check_table() {}
+
 void Agent::doubt_table() {}
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.

@@ -59,17 +59,18 @@ void Host::boot() {
   const Snapshot& view = world_.etcd.view(node_.site);
   if (new_table_ && view->revision < registered_at(node_.id)) return;
   world_.timeline.trace("{} starts as #{}", name(), fmt::underlying(node_.id));
+  if (is_rolled_back_) table_ = table_copy_;
   start_agent();
+  if (!new_table_) is_rolled_back_ ? agent_->doubt_table() : agent_->check_table();
+  is_rolled_back_ = false;
   tell_backends(backends_);
   if (std::exchange(new_table_, false)) take_membership(view);
 }
 
 void Host::start_agent() {
-  if (is_rolled_back_) table_ = table_copy_;
   const MutableBytes table(table_.front().bytes.data(), Agent::table_bytes(settings()));
   AgentPorts& ports = *this;
   agent_ = std::make_unique<Agent>(new_settings(), node_, table, ports, local_now());
-  if (std::exchange(is_rolled_back_, false)) agent_->doubt_table();
 }
 
 void Host::hand_over() {

@@ -100,6 +100,7 @@ local MESSAGES = {
   { "Reply", "pass packet:packet" },
   { "GetNetworks", "with_udp" },
   { "Networks", "at bits:bytes" },
+  { "LastHold", "hold" },
 }
 local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.

@@ -76,7 +76,10 @@ class Agent {
   // this and stopped, and loads it before any other call.
   void serialize(Archive& archive);
 
-  // Before any other call: the kept table may be an older copy. It then finishes if its monitors show that.
+  // Before any other call: the table was kept by an agent that has ended. This one finishes if the other
+  // nodes show it to be an older copy. It serves the table's connections meanwhile.
+  void check_table();
+  // In place of that, if nothing on this machine shows that the table is the latest.
   void doubt_table();
   // It is not in doubt, or they have had their say.
   bool trusts_table() const;

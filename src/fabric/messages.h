@@ -25,7 +25,7 @@ using All =
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
-            ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks>;
+            ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
 constexpr uint8_t kKindsKnownToAll = 90;
@@ -33,7 +33,7 @@ constexpr uint8_t kKindsKnownToAll = 90;
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
                               GetRoster, Enrolled, Pass>;
-using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View>;
+using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
 using OnlyForStartup = mp_list<Roster>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
 using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;

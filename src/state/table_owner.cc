@@ -62,7 +62,7 @@ std::string trouble_with_move(etcd::Client& client, const Config& config) {
 bool has_stopped_here(const Endpoint& node) { return is_on_this_machine(node.address) && !is_in_use(node); }
 
 TableOwner TableOwner::of(const Config& config, int table) {
-  struct statx facts{};
+  struct statx facts {};
   checked(statx(table, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts), "cannot read the agent's table");
   const std::chrono::nanoseconds born = 1s * facts.stx_btime.tv_sec + 1ns * facts.stx_btime.tv_nsec;
   return {config.sites[config.node.site],
@@ -88,7 +88,8 @@ std::optional<TableOwner> TableOwner::read(const fs::path& state_dir) {
                       endpoint("wan_address"),
                       value.at("fabric"),
                       value.at("inode"),
-                      value.value("born", uint64_t{0})};
+                      value.value("born", uint64_t{0}),
+                      value.value("witness", uint64_t{0})};
   } catch (const json::exception& error) {
     throw InputError(fmt::format("{} is damaged; empty it if the table beside it is this host's own: {}",
                                  path.string(), error.what()));
@@ -127,7 +128,8 @@ void TableOwner::write(const fs::path& state_dir) const {
       {"wan_address", wan_address.to_string()},
       {"fabric", fabric},
       {"inode", inode},
-      {"born", born}}.dump();
+      {"born", born},
+      {"witness", witness}}.dump();
   const fs::path path = state_dir / kFile;
   if (!fs::exists(path) || read_small_file(path) != text) replace_file(path, text);
 }

@@ -80,7 +80,9 @@ std::vector<fs::path> paths_with(std::string_view prefix) {
 }  // namespace
 
 TableWitness::TableWitness(Descriptor file)
-    : file_(std::move(file)), mapping_(Mapping::of_file(file_.get(), sizeof(Progress))) {}
+    : file_(std::move(file)), mapping_(Mapping::of_file(file_.get(), sizeof(Progress))) {
+  std::ignore = written_at();  // If a write were the first to touch the page, that would change changed_at().
+}
 
 TableWitness::Progress& TableWitness::seen() const {
   return *reinterpret_cast<Progress*>(mapping_.bytes().data());
@@ -112,7 +114,7 @@ std::optional<TableWitness> TableWitness::find_or_make(const TableOwner& owner, 
 }
 
 std::optional<TableWitness> TableWitness::find(const TableOwner& owner, const fs::path& state_dir) {
-  struct stat facts{};
+  struct stat facts {};
   checked(stat(state_dir.c_str(), &facts), "cannot read " + state_dir.string());
   return open_at(path_for(owner, state_dir), facts.st_uid);
 }
@@ -122,7 +124,7 @@ std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t us
   const int opened = open(path.c_str(), kFlags);
   if (opened < 0) return std::nullopt;
   Descriptor file(opened);
-  struct stat facts{};
+  struct stat facts {};
   if (fstat(opened, &facts) < 0 || facts.st_size != sizeof(Progress)) return std::nullopt;
   if (facts.st_uid != geteuid() && facts.st_uid != user) return std::nullopt;
   flock(opened, LOCK_SH | LOCK_NB);  // It fails only for one that is being removed.
@@ -141,15 +143,21 @@ void TableWitness::remove_unused() {
   }
 }
 
-// One that is in use is not this host's, whose address is ours by now, but that of a fabric with the same
+// One whose agent runs is not this host's, whose address is ours by now, but that of a fabric with the same
 // key.
 bool TableWitness::is_overtaken(const TableOwner& owner, Bytes table) {
   return std::ranges::any_of(paths_with(prefix_for(owner)), [&](const fs::path& path) {
     const std::optional<TableWitness> other = open_at(path, geteuid());
     return other && other->has_followed(table) && other->has_seen_later_than(table) &&
            header_of(table).fenced_at <= other->seen().fenced_at &&  // A restored etcd gives an id again.
-           flock(other->file_.get(), LOCK_EX | LOCK_NB) == 0;
+           lockf(other->file_.get(), F_TEST, 0) == 0;
   });
+}
+
+uint64_t TableWitness::changed_at() const {
+  struct stat facts {};
+  checked(fstat(file_.get(), &facts), "cannot read the table's witness");
+  return static_cast<uint64_t>((1s * facts.st_ctim.tv_sec + 1ns * facts.st_ctim.tv_nsec).count());
 }
 
 bool TableWitness::has_followed(Bytes table) const { return seen().holds.owner == header_of(table).owner; }
@@ -164,6 +172,9 @@ bool TableWitness::has_seen_later_than(Bytes table) const {
 void TableWitness::follow(Bytes table) {
   if (has_seen_later_than(table))
     throw std::runtime_error("an older copy has been written over the agent's table");
+  // A record lock ends with its process, before the sockets close. A lock by flock() lasts as long as the
+  // mapping, which any reader of /proc can keep.
+  if (!is_following_) is_following_ = lockf(file_.get(), F_TLOCK, 0) == 0;
   const HoldTable::Header& header = header_of(table);
   seen().fenced_at = header.fenced_at;
   std::atomic_ref(seen().holds).store({header.owner, header.last_hold_id}, std::memory_order_relaxed);

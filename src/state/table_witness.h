@@ -22,6 +22,9 @@ class TableWitness {
   // Whether its host has since run on with a copy of it, in any folder.
   static bool is_overtaken(const TableOwner& owner, Bytes table);
 
+  // When the file was last made or written by a system call, which no copy or restore can imitate. The
+  // agent's own writes leave it alone.
+  uint64_t changed_at() const;
   bool has_followed(Bytes table) const;
   bool has_seen_later_than(Bytes table) const;
   // Throws if an older table has been written over this one.
@@ -41,8 +44,9 @@ class TableWitness {
   static void remove_unused();
   Progress& seen() const;
 
-  Descriptor file_;  // Its shared lock shows that it is in use.
+  Descriptor file_;  // Its shared lock keeps it from being removed.
   Mapping mapping_;
+  bool is_following_ = false;
 };
 
 }  // namespace ff

@@ -1,5 +1,6 @@
 """A table serves only the host that made it, and `--leave` ends only that host."""
 
+import fcntl
 import json
 import shutil
 import signal
@@ -208,7 +209,48 @@ def test_a_moved_table_that_the_operator_vouches_for_opens_without_etcd(fabric: 
     assert (after["self"], after["holds"]) == (before["self"], before["holds"])
 
 
-def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric) -> None:
+def witness_of(fabric: Fabric) -> Path:
+    maps = Path(f"/proc/{fabric.processes[AGENT].pid}/maps").read_text()
+    return Path(next(word for word in maps.split() if "flowfabric-witness-" in word))
+
+
+@pytest.mark.parametrize("restarted", [[], ["west-forwarder"]])
+def test_a_backup_that_has_the_witness_too_starts_afresh(fabric: Fabric, restarted: list[str]) -> None:
+    before = fabric.status(AGENT)["self"]["id"]
+    backup = fabric.folder / "backup.tar"
+    fabric.processes[AGENT].send_signal(signal.SIGSTOP)
+    subprocess.run(["tar", "-cSPf", backup, witness_of(fabric), fabric.folder / "west-state"], check=True)
+    fabric.processes[AGENT].send_signal(signal.SIGCONT)
+    eventually(lambda: fabric.player_of("west"))
+    await_a_heard_beat(fabric)
+    fabric.kill(AGENT, *restarted)
+    subprocess.run(["tar", "-xPf", backup], check=True)
+    for node in (AGENT, *restarted):
+        fabric.start(node)
+    eventually(lambda: fabric.status(AGENT)["self"]["id"] != before)
+
+
+def test_only_a_witness_that_was_never_restored_frees_a_table_from_doubt(fabric: Fabric) -> None:
+    """If every forwarder has restarted too, nothing else keeps an older copy from freeing UDP flows."""
+
+    def is_doubted_after_start() -> bool:
+        fabric.start(AGENT)
+        eventually(lambda: fabric.status(AGENT)["ready"])
+        with (fabric.folder / "west-state/table").open("rb") as table:
+            return bool(struct.unpack_from("=H", table.read(20), 18)[0])
+
+    witness = witness_of(fabric)
+    for _ in range(2):
+        fabric.kill(AGENT)
+        assert not is_doubted_after_start()
+    fabric.kill(AGENT)
+    witness.write_bytes(witness.read_bytes())
+    assert is_doubted_after_start()
+
+
+@pytest.mark.parametrize("lock", [fcntl.LOCK_UN, fcntl.LOCK_SH], ids=["unlocked", "locked"])
+def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric, lock: int) -> None:
+    """A reader of /proc can keep a dead agent's lock on its witness."""
     before = fabric.status(AGENT)["self"]["id"]
     fabric.kill(AGENT)
     _, saved = save_state(fabric)
@@ -219,11 +261,11 @@ def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric) -> None:
     fabric.player_of("west")
     assert fabric.status(AGENT)["self"]["id"] == before
     fabric.edit(AGENT, '"saved"', '"west-state"')
-    fabric.kill(AGENT)
-    # A reader of /proc can keep a dead process's locks for a moment, and it then seems to run on.
-    subprocess.run(["flock", "--timeout=60", saved / "table", "true"], check=True)
-    fabric.start(AGENT)
-    assert eventually(lambda: fabric.status(AGENT))["self"]["id"] != before
+    with witness_of(fabric).open() as witness:
+        fcntl.flock(witness, lock)
+        fabric.restart(AGENT)
+        assert eventually(lambda: fabric.status(AGENT))["self"]["id"] != before
+    eventually(lambda: "a copy of it has been in use" in fabric.log(AGENT))
 
 
 def test_a_table_with_no_owner_waits_for_etcd(fabric: Fabric) -> None:

@@ -1,4 +1,4 @@
-// An agent that restarts with nothing on its machine to show whether its table is the latest.
+// An agent that restarts with nothing on its machine to show that its table is an older copy.
 #include <gtest/gtest.h>
 
 #include "fabric/tables/hold_table.h"
@@ -27,7 +27,7 @@ struct DoubtedTable {
   }
   void restart() {
     fabric.crash_agent(kHost);
-    fabric.agent(kHost)->doubt_table();
+    has_witness ? fabric.agent(kHost)->check_table() : fabric.agent(kHost)->doubt_table();
   }
   // Returns whether the agent goes on with it.
   bool takes_up(const Owned& table) {
@@ -39,6 +39,7 @@ struct DoubtedTable {
   }
 
   WiredFabric fabric;
+  bool has_witness = false;
 };
 
 TEST(OlderTable, IsGivenUpBeforeItDeniesAFlow) {
@@ -92,6 +93,67 @@ TEST(OlderTable, IsGivenUpThoughAnotherSitesMonitorAnswersFirst) {
     host.fabric.run_for(500ms);
     EXPECT_TRUE(host.fabric.agent(DoubtedTable::kHost)->finished()) << to_ms(since);
   }
+}
+
+// The copy lacks the host's flows. The host takes no new ones, so one whose votes are freed goes to another.
+struct AnOlderCopy : DoubtedTable, testing::TestWithParam<bool> {
+  AnOlderCopy() {
+    has_witness = GetParam();
+    const Owned older = save();
+    open_flows(200ms);
+    elsewhere = fabric.holds(5) + fabric.holds(6);
+    EXPECT_LT(elsewhere, 30U);
+    std::ranges::copy(older, fabric.table(kHost).begin());
+  }
+  void expect_it_to_be_given_up() {
+    fabric.agent(kHost)->set_fault("closed");
+    for (int tries = 0; tries < 10; ++tries) open_flows(100ms);
+    EXPECT_TRUE(fabric.agent(kHost)->finished());
+    EXPECT_FALSE(fabric.agent(kHost)->trusts_table());
+    EXPECT_EQ(fabric.count(Counter::kVoteReleased), 0U);
+    EXPECT_EQ(fabric.holds(5) + fabric.holds(6), elsewhere) << "a second server";
+  }
+
+  size_t elsewhere = 0;
+};
+
+TEST_P(AnOlderCopy, IsGivenUpWhateverItsWitnessSays) {
+  restart();
+  expect_it_to_be_given_up();
+}
+
+TEST_P(AnOlderCopy, IsGivenUpThoughItsMonitorHasRestarted) {
+  fabric.restart_forwarders({1});
+  restart();
+  expect_it_to_be_given_up();
+}
+
+TEST_P(AnOlderCopy, IsGivenUpHoweverLateItsMonitorAnswers) {
+  header().last_hold_id = 30;  // Only the monitor can expose it.
+  fabric.paused = {1};
+  restart();
+  fabric.run_for(300ms);
+  fabric.hand_over(kHost);
+  fabric.run_for(300ms);
+  fabric.paused.clear();
+  expect_it_to_be_given_up();
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAWitness, AnOlderCopy, testing::Bool());
+
+TEST(OlderTable, TheLatestIsKeptThoughItsHoldsNumbersWrapRound) {
+  DoubtedTable host;
+  host.has_witness = true;
+  host.header().last_hold_id = UINT32_MAX - 200'000;
+  for (uint16_t port = 1; port <= 200; ++port) {
+    if (port % 20 == 0) host.restart();
+    // This forwarder answers only when the new agent has made holds of its own.
+    host.fabric.frozen = port % 20 < 10 ? std::set<uint32_t>{3} : std::set<uint32_t>{};
+    host.fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
+    host.fabric.run_for(60ms);
+  }
+  EXPECT_FALSE(host.fabric.agent(DoubtedTable::kHost)->finished());
+  EXPECT_LT(host.header().last_hold_id, UINT32_MAX / 2);
 }
 
 TEST(OlderTable, TheLatestIsKeptWheneverItsAgentsEnd) {
@@ -178,12 +240,13 @@ TEST(OlderTable, TheLatestKeepsItsPlayersThroughALongAbsence) {
   EXPECT_EQ(fabric.holds(5) + fabric.holds(6), 60 - held) << "a second server";
 }
 
-// It has the last beat, so no monitor can tell that it lacks the flows which opened just after that.
+// It has the last beat and the last hold's number, so no node can tell that it lacks flows.
 struct UnexposedTable : DoubtedTable {
   UnexposedTable() {
     for (const uint32_t beat = header().beat_ms; header().beat_ms == beat;) fabric.run_for(1ms);
-    const Owned older = save();
+    Owned older = save();
     open_flows(30ms);
+    std::memcpy(&older[offsetof(HoldTable::Header, last_hold_id)], &header().last_hold_id, sizeof(uint32_t));
     held = fabric.holds(kHost);
     elsewhere = fabric.holds(5) + fabric.holds(6);
     EXPECT_GT(held, 0U);

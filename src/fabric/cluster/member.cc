@@ -61,7 +61,7 @@ bool Member::beat_due() {
   return true;
 }
 
-void Member::beat(msg::Beat beat) {
+void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   ++beats_;
   beat.clock = node_.clocks.ballot();
   if (beat.sent == 0) beat.sent = to_wire(node_.now());
@@ -73,13 +73,14 @@ void Member::beat(msg::Beat beat) {
   for (auto* times : {&monitors_, &tried_})
     std::erase_if(*times, [&](const auto& entry) { return node_.peers.retired(entry.first); });
 
+  const auto send_to = [&, sent = beat.sent](Peer& monitor) {
+    beat.hearing = hearing_of(monitor.info.site);
+    beat.sent = sent_afar && monitor.info.site != node_.self.site ? to_wire(*sent_afar) : sent;
+    node_.transport.send(monitor, beat);
+  };
   const Membership* membership = node_.peers.membership();
   if (membership == nullptr) {
-    for (const auto& [id, answered] : monitors_) {
-      Peer& monitor = *node_.peers.find(id);
-      beat.hearing = hearing_of(monitor.info.site);
-      node_.transport.send(monitor, beat);
-    }
+    for (const auto& [id, answered] : monitors_) send_to(*node_.peers.find(id));
     return;
   }
   beat.known = membership->revision;
@@ -100,8 +101,7 @@ void Member::beat(msg::Beat beat) {
     if (monitor == nullptr) continue;
     // No monitor of ours is left to tell another site that its link to us is whole.
     beat.reply = monitor->info.site != node_.self.site && node_.peers.hears_directly(*monitor);
-    beat.hearing = hearing_of(monitor->info.site);
-    node_.transport.send(*monitor, beat);
+    send_to(*monitor);
   }
 }
 

@@ -25,7 +25,8 @@ class Member {
 
   bool beat_due();
   // Fills in the beat's membership and the times that it lacks, and sends it.
-  void beat(msg::Beat beat);
+  // The monitors of other sites get `sent_afar` for its time, if there is one.
+  void beat(msg::Beat beat, std::optional<Time> sent_afar = std::nullopt);
   Time next_beat() const { return timer_.next(); }
   // Sends the next beat at once, since it has news.
   void hurry() { timer_ = Periodic{kBeat}; }

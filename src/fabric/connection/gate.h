@@ -7,8 +7,13 @@
 namespace ff {
 
 struct Gate {
-  Gate(Node& agent, AgentPorts& outside, HoldTable& holds, const Deposits& deposits)
-      : node(agent), ports(outside), table(holds), listing(node, table, lent, deposits, kept_votes) {
+  Gate(Node& agent, AgentPorts& outside, HoldTable& holds, const Deposits& deposits,
+       const LastBeat& last_beat)
+      : node(agent),
+        ports(outside),
+        table(holds),
+        kept_votes(table.header(), last_beat),
+        listing(node, table, lent, deposits, kept_votes) {
     lent.find_holds_with([this](const Flow& flow) { return table.find(node.hasher.key(flow)); });
   }
 
@@ -26,7 +31,7 @@ struct Gate {
   AgentPorts& ports;
   HoldTable& table;
   LentHolds lent{node, ports.kernel_holds()};
-  KeptVotes kept_votes{table.header()};
+  KeptVotes kept_votes;
   HostView view{node};
   HomeNotices homes{node, table, view, kept_votes};
   TcpRepair tcp{node, ports, table, lent};

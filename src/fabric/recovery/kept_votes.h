@@ -7,18 +7,22 @@
 // this table with no ledger has lost those votes, so it grants no UDP flow until the doubt is over.
 #pragma once
 
-#include "fabric/tables/hold_table.h"
+#include "fabric/recovery/last_beat.h"
 
 namespace ff {
 
 class KeptVotes {
  public:
-  explicit KeptVotes(HoldTable::Header& header) : seconds_left_(header.keeps_udp_votes_s) {}
+  KeptVotes(HoldTable::Header& header, const LastBeat& last_beat)
+      : seconds_left_(header.keeps_udp_votes_s), last_beat_(last_beat) {}
 
   void begin() { seconds_left_ = kUdpIdle / 1s; }
   bool are_kept() const { return seconds_left_ > 0; }
   uint16_t seconds_left() const { return seconds_left_; }
-  bool may_free(const Flow& flow) const { return flow.is_tcp() || !are_kept(); }
+  // Even with a witness, the monitors have the last word.
+  bool may_free(const Flow& flow) const {
+    return !last_beat_.awaits_answer() && (flow.is_tcp() || !are_kept());
+  }
   // Like a flow's idle time, this passes only while its clients could be heard.
   void tick(Time now, bool quorum_in_sight) {
     if (!are_kept() || !quorum_in_sight || now - counted_at_ < 1s) return;
@@ -27,6 +31,7 @@ class KeptVotes {
 
  private:
   uint16_t& seconds_left_;
+  const LastBeat& last_beat_;
   Time counted_at_{};
 };
 

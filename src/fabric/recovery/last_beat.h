@@ -19,34 +19,49 @@ class LastBeat {
     note(std::min(known_, started_));
   }
 
-  // Nothing on this machine shows that the table is the latest. Before the first beat.
-  void doubt() { is_doubted_ = waits_ = true; }
+  // The table was kept. Before the first beat, like the next.
+  void check() { is_checked_ = asks_own_site_ = awaits_answer_ = true; }
+  // And nothing on this machine shows that it is the latest.
+  void doubt() { waits_ = true; }
   // For its own site's first view, or for as long as that takes if any monitor has one.
   bool waits() const { return waits_; }
+  // No monitor has had its say yet, however long that has taken.
+  bool awaits_answer() const { return awaits_answer_; }
   bool is_trusted() const { return !waits_ && !is_outdated_; }
   bool is_outdated() const { return is_outdated_; }
+  void note_outdated() { is_outdated_ = awaits_answer_ = true; }
   Time known() const { return known_; }
   // The table's last agent sent a beat then, or later.
   Time surely_sent() const { return surely_sent_; }
 
-  // The time for the next beat. A later one than the table's would replace the monitors' own.
-  Time stamp() {
+  // The times for the next beat. A later one than the table's would replace a monitor's own.
+  struct Stamps {
+    Time own_site;
+    Time other_sites;
+  };
+  Stamps stamp() {
     const Time now = clocks_.now();
-    waits_ = waits_ && clocks_.awake() < waits_until_;
-    const Time sent = waits_ ? std::min(known_, now) : now;
-    note(sent);
-    return sent;
+    waits_ = waits_ && is_early();
+    const Time own_site = asks_own_site_ ? std::min(known_, now) : now;
+    const Time other_sites = is_early() ? own_site : now;
+    note(other_sites);
+    return {own_site, other_sites};
   }
 
-  // Another site's monitor may have had only earlier beats, so it cannot vouch for the table.
+  // Another site's monitor may have had only earlier beats, so its word counts only if ours are silent.
   void on_view(const msg::View& view, bool is_local) {
-    if (!is_doubted_ || view.touched == 0) return;
+    if (!is_checked_ || view.touched == 0 || is_outdated_) return;
     const Time heard = from_wire(view.touched);
-    is_outdated_ |= heard > known_ && heard < started_;
-    waits_ = waits_ && (is_outdated_ || !is_local);
+    if (heard > known_ && heard < started_) return note_outdated();
+    if (is_local) waits_ = asks_own_site_ = false;
+    if (is_local || heard >= started_ + kSuspectAfter) awaits_answer_ = false;
   }
+
+  void serialize(Archive& archive) { archive(started_, known_, is_checked_, asks_own_site_, awaits_answer_); }
 
  private:
+  bool is_early() const { return clocks_.awake() < waits_until_; }
+
   static bool has_record(const HoldTable::Header& header) {
     return header.beat_life == static_cast<uint16_t>(header.lives - 1);
   }
@@ -72,7 +87,9 @@ class LastBeat {
   Time waits_until_;  // On the awake clock, since an agent that stalls has asked nobody meanwhile.
   Time known_;
   Time surely_sent_;
-  bool is_doubted_ = false;
+  bool is_checked_ = false;
+  bool asks_own_site_ = false;
+  bool awaits_answer_ = false;
   bool waits_ = false;
   bool is_outdated_ = false;
 };

@@ -70,5 +70,8 @@ struct Behind {  // The home has the Copy's configuration, and has not caught up
   uint64_t id;
   ShardId shard;
 };
+struct LastHold {  // A restarted agent's question, and a forwarder's answer: see fabric/recovery/last_hold.h.
+  HoldId hold;     // kNone in the question, or if the forwarder has lately heard of none.
+};
 
 }  // namespace ff::msg

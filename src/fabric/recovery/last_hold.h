@@ -1,0 +1,57 @@
+// A monitor that has restarted knows of no heartbeat, and so cannot expose an older copy of a host's table.
+// But a host numbers its holds in order, and tells the homes in other sites of each. So an agent that takes
+// up a table asks every forwarder for the last of those numbers. One that the table never gave exposes it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fabric/node.h"
+#include "fabric/tables/hold_table.h"
+
+namespace ff {
+
+// The forwarder's end.
+class LastHolds {
+ public:
+  explicit LastHolds(Node& node) : node_(node) {}
+
+  void note(Route route);
+  void on_question(Peer& from) const;
+  void forget_old();
+  void serialize(Archive& archive) { archive(last_); }
+
+ private:
+  struct Last {
+    HoldId hold;
+    Time heard_at;
+  };
+
+  bool is_recent(const Last& last) const;
+
+  Node& node_;
+  absl::flat_hash_map<NodeId, Last> last_;
+};
+
+// The agent's end.
+class LastHoldCheck {
+ public:
+  LastHoldCheck(Node& node, HoldTable::Header& header) : node_(node), header_(header) {}
+
+  // Before the agent makes a hold.
+  void begin();
+  // Called once a beat. Nothing waits for the answers, since a forwarder may be dead or of an older release.
+  void ask();
+  bool exposes_table(const Peer& from, const msg::LastHold& last);
+  void serialize(Archive& archive) { archive(kept_, asks_until_, answered_); }
+
+ private:
+  Node& node_;
+  HoldTable::Header& header_;
+  uint32_t kept_ = 0;  // The last number that the table had given when it was taken up.
+  Time asks_until_{};
+  absl::flat_hash_map<NodeId, bool> answered_;
+  std::vector<NodeId> unasked_;  // In this lap.
+  Time next_lap_at_{};
+};
+
+}  // namespace ff
