@@ -268,6 +268,17 @@ def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric, lock: int) -> 
     eventually(lambda: "a copy of it has been in use" in fabric.log(AGENT))
 
 
+def test_a_table_whose_holds_are_zeroed_starts_afresh(fabric: Fabric) -> None:
+    fabric.player_of("west")
+    before = fabric.status(AGENT)["self"]["id"]
+    fabric.kill(AGENT)
+    with (fabric.folder / "west-state/table").open("r+b") as table:
+        table.seek(4096)
+        table.write(bytes(64 * 4096))
+    fabric.start(AGENT)
+    eventually(lambda: fabric.status(AGENT)["self"]["id"] != before)
+
+
 def test_a_table_with_no_owner_waits_for_etcd(fabric: Fabric) -> None:
     fabric.processes["etcd"].send_signal(signal.SIGSTOP)
     (fabric.folder / "west-state/owner.json").unlink()

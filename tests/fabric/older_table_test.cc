@@ -156,6 +156,38 @@ TEST(OlderTable, TheLatestIsKeptThoughItsHoldsNumbersWrapRound) {
   EXPECT_LT(host.header().last_hold_id, UINT32_MAX / 2);
 }
 
+TEST(ATableWithAZeroedBlock, KeepsEveryHoldOrIsGivenUp) {
+  constexpr size_t kBlock = 512;
+  size_t given_up = 0;
+  for (size_t at = kBlock; at < 16 * kBlock; at += kBlock) {
+    DoubtedTable host;
+    host.has_witness = true;
+    for (uint16_t port = 1; port <= 150; ++port)
+      host.fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
+    host.fabric.run_for(200ms);
+    const size_t held = host.fabric.holds(DoubtedTable::kHost);
+    Owned damaged = host.save();
+    std::ranges::fill(std::span(damaged).subspan(at, kBlock), 0);
+    const bool is_kept = host.takes_up(damaged);
+    EXPECT_TRUE(!is_kept || host.fabric.holds(DoubtedTable::kHost) == held) << at;
+    given_up += is_kept ? 0 : 1;
+  }
+  EXPECT_GT(given_up, 0U);
+  EXPECT_LT(given_up, 15U) << "the last blocks were unused";
+}
+
+TEST(ATableWithAZeroedBlock, AdmitsNoEarlierEpochThanBefore) {
+  DoubtedTable host;
+  const size_t bytes = host.fabric.settings.shards * sizeof(Revision);
+  const MutableBytes minimums =
+      host.fabric.table(DoubtedTable::kHost).subspan(sizeof(HoldTable::Header), bytes);
+  const Owned before(minimums.begin(), minimums.end());
+  std::ranges::fill(minimums, 0);
+  ASSERT_FALSE(std::ranges::equal(minimums, before));
+  EXPECT_TRUE(host.takes_up(host.save()));
+  EXPECT_TRUE(std::ranges::equal(minimums, before));
+}
+
 TEST(OlderTable, TheLatestIsKeptWheneverItsAgentsEnd) {
   DoubtedTable host;
   host.open_flows(200ms);

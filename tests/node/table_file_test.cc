@@ -93,6 +93,14 @@ TEST_F(TableFileTest, AnotherSizeIsRefusedAndHarmsNothing) {
   EXPECT_EQ(Agent::table_owner(open().bytes()), kOwner);
 }
 
+TEST_F(TableFileTest, IsRefusedIfItIsCutAtAnyBlock) {
+  constexpr size_t kBlock = 4096;
+  for (size_t blocks = (Agent::table_bytes(settings) - 1) / kBlock; blocks > 0; --blocks) {
+    std::filesystem::resize_file(config.state_dir / "table", blocks * kBlock);
+    EXPECT_THROW(open(), InputError) << blocks;
+  }
+}
+
 TEST_F(TableFileTest, BackendsMayOnlyBeAddedAtTheEnd) {
   EXPECT_THROW(open().pin_backends({{"b"}, {"a"}}), InputError);
   EXPECT_THROW(open().pin_backends({{"a"}, {"bb"}}), InputError);

@@ -139,7 +139,19 @@ void HoldTable::index_more() {
   unindexed_ -= end - first;
 }
 
+// A record keeps its time even when it is freed. An agent that is killed as it fills one again may leave that
+// one blank, but a block of the file has several.
+bool HoldTable::is_wiped_out(uint32_t record) const {
+  const Hold& hold = records_[record];
+  const bool is_blank = hold.keep_until == Seconds{};
+  if (record + 1 < header_.records_used) return is_blank && records_[record + 1].keep_until == Seconds{};
+  // The last block may have no more than the end of the last record.
+  return is_blank ||
+         (hold.open() && (hold.client_next | hold.client_acked | hold.server_next | hold.server_acked) == 0);
+}
+
 void HoldTable::take_up(uint32_t record) {
+  has_lost_records_ |= is_wiped_out(record);
   Hold& hold = records_[record];
   if (hold.id != HoldId::kNone) {
     require_intact(intact(hold));
@@ -169,7 +181,7 @@ Bytes HoldTable::next_growth() const {
 Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {
   if (free_.empty()) {
     if (header_.records_used == records_.size()) return nullptr;
-    free_.push_back(header_.records_used++);
+    free_.push_back(header_.records_used);
   }
   const uint32_t record = free_.back();
   free_.pop_back();
@@ -178,6 +190,8 @@ Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {
   hold = {.flow = key.flow, .backend = backend, .keep_until = keep_until};
   if (!key.flow.is_tcp()) hold.attempt = Hold::Attempt::kSent;
   std::atomic_thread_fence(std::memory_order_release);  // For a crash, and for a preview.
+  header_.records_used = std::max(header_.records_used, record + 1);
+  order_stores();
   hold.id = HoldId{header_.last_hold_id};
   index_.add(key.hash, record);
   ++sizes_by_backend_[backend];

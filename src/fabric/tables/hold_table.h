@@ -67,6 +67,9 @@ class HoldTable {
     while (!is_indexed()) index_more();
   }
 
+  // Some of the records that are indexed so far have been wiped out, as by a fault of the disk.
+  bool has_lost_records() const { return has_lost_records_; }
+
   Header& header() { return header_; }
   Revision& minimum(ShardId shard) { return minimums_[shard]; }
   size_t size() const { return index_.size(); }
@@ -113,6 +116,7 @@ class HoldTable {
   Hold* at(uint32_t record) const { return record != HoldIndex::kNone ? &records_[record] : nullptr; }
 
   size_t& unconfirmed_like(const Hold& hold) { return unconfirmed_[hold.flow.is_tcp() ? 0 : 1]; }
+  bool is_wiped_out(uint32_t record) const;
   void take_up(uint32_t record);
   void take_up(uint32_t record, HoldPreview::Seen seen);
 
@@ -126,6 +130,7 @@ class HoldTable {
   std::array<size_t, 2> unconfirmed_{};  // Of each protocol.
   size_t udp_size_ = 0;
   uint32_t unindexed_ = 0;  // The last records.
+  bool has_lost_records_ = false;
   std::vector<uint32_t> free_;
 };
 
