@@ -14,6 +14,7 @@
 
 #include "control/replace_file.h"
 #include "fabric/agent.h"
+#include "fabric/tables/hold_table.h"
 #include "io/clock.h"
 #include "state/table_in_memory.h"
 
@@ -118,9 +119,20 @@ std::optional<Descriptor> TableFile::move_to_memory(const fs::path& folder, cons
 
 TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state)
     : folder_(config.state_dir), file_(std::move(locked)), mapping_(map_table(file_, config, bytes, state)) {
-  if (!lies_in_memory(file_)) disk_ = std::make_unique<TableOnDisk>(file_.get(), mapping_.bytes());
+  if (!lies_in_memory(file_))
+    disk_ = std::make_unique<TableOnDisk>(file_.get(), mapping_.bytes(), state == State::kIdle);
   require(mapping_.bytes().first(1));
   if (Agent::table_owner(mapping_.bytes())) pinned_ = read_if_present(folder_ / kBackends);
+}
+
+uint32_t TableFile::last_hold_id() const {
+  return reinterpret_cast<const HoldTable::Header*>(bytes().data())->last_hold_id;
+}
+
+void TableFile::save() {
+  if (!disk_) return;
+  disk_->save();
+  saved_hold_id_ = last_hold_id();
 }
 
 int TableFile::write(const std::function<int()>& task) {

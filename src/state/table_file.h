@@ -40,9 +40,8 @@ class TableFile {
   void wipe();
 
   // A table in memory is always saved. One on a disk is after save(), unless the disk is behind.
-  void save() {
-    if (disk_) disk_->save();
-  }
+  void save();
+  bool has_unsaved_hold() const { return disk_ && last_hold_id() != saved_hold_id_; }
   bool awaits_save() const { return disk_ && disk_->has_changes() && !disk_->is_behind(); }
   bool disk_is_behind() const { return disk_ && disk_->is_behind(); }
 
@@ -53,6 +52,7 @@ class TableFile {
   void pin_backends(const std::vector<BackendConfig>& backends);
 
  private:
+  uint32_t last_hold_id() const;
   // Returns the task's error number, or 0 if the disk holds it up.
   int write(const std::function<int()>& task);
 
@@ -61,6 +61,7 @@ class TableFile {
   Mapping mapping_;
   std::unique_ptr<TableOnDisk> disk_;
   std::vector<bool> reserved_;  // By step.
+  uint32_t saved_hold_id_ = 0;
   bool is_full_ = false;
   std::string pinned_;  // The backends' names, one a line.
 };

@@ -13,14 +13,17 @@ namespace ff {
 class TableOnDisk {
  public:
   // `table` is a private mapping of the file.
-  TableOnDisk(int file, MutableBytes table) : file_(file), table_(table), changed_(table) {}
+  TableOnDisk(int file, MutableBytes table, bool is_ours)
+      : file_(file), table_(table), changed_(table), is_ours_(is_ours) {}
+  // A successor that has failed before its first save must leave the file to the agent that still runs.
   ~TableOnDisk() {  // NOLINT(bugprone-exception-escape)
     thread_.wait();
-    save();
+    if (is_ours_) save();
   }
 
   // While the disk is behind, the changes are left for a later call.
   void save() {
+    is_ours_ = true;
     if (thread_.is_behind()) return;
     for (const MutableBytes run : has_failed_ ? last_runs_ : std::span<MutableBytes>{}) changed_.note(run);
     if (changed_.empty()) return;
@@ -50,6 +53,7 @@ class TableOnDisk {
   ChangedPages changed_;
   std::vector<MutableBytes> last_runs_;
   std::vector<uint8_t> copy_;  // Of those, since the table may change before they are written.
+  bool is_ours_;
   bool has_failed_ = false;
   DiskThread thread_;
 };

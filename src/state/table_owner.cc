@@ -62,7 +62,7 @@ std::string trouble_with_move(etcd::Client& client, const Config& config) {
 bool has_stopped_here(const Endpoint& node) { return is_on_this_machine(node.address) && !is_in_use(node); }
 
 TableOwner TableOwner::of(const Config& config, int table) {
-  struct statx facts {};
+  struct statx facts{};
   checked(statx(table, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts), "cannot read the agent's table");
   const std::chrono::nanoseconds born = 1s * facts.stx_btime.tv_sec + 1ns * facts.stx_btime.tv_nsec;
   return {config.sites[config.node.site],

@@ -114,7 +114,7 @@ std::optional<TableWitness> TableWitness::find_or_make(const TableOwner& owner, 
 }
 
 std::optional<TableWitness> TableWitness::find(const TableOwner& owner, const fs::path& state_dir) {
-  struct stat facts {};
+  struct stat facts{};
   checked(stat(state_dir.c_str(), &facts), "cannot read " + state_dir.string());
   return open_at(path_for(owner, state_dir), facts.st_uid);
 }
@@ -124,7 +124,7 @@ std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t us
   const int opened = open(path.c_str(), kFlags);
   if (opened < 0) return std::nullopt;
   Descriptor file(opened);
-  struct stat facts {};
+  struct stat facts{};
   if (fstat(opened, &facts) < 0 || facts.st_size != sizeof(Progress)) return std::nullopt;
   if (facts.st_uid != geteuid() && facts.st_uid != user) return std::nullopt;
   flock(opened, LOCK_SH | LOCK_NB);  // It fails only for one that is being removed.
@@ -155,7 +155,7 @@ bool TableWitness::is_overtaken(const TableOwner& owner, Bytes table) {
 }
 
 uint64_t TableWitness::changed_at() const {
-  struct stat facts {};
+  struct stat facts{};
   checked(fstat(file_.get(), &facts), "cannot read the table's witness");
   return static_cast<uint64_t>((1s * facts.st_ctim.tv_sec + 1ns * facts.st_ctim.tv_nsec).count());
 }

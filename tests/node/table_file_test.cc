@@ -11,7 +11,9 @@
 #include <thread>
 
 #include "control/config/key_file.h"
+#include "control/registry/identity_file.h"
 #include "fabric/agent.h"
+#include "state/table_in_memory.h"
 
 namespace ff {
 namespace {
@@ -98,6 +100,26 @@ TEST_F(TableFileTest, IsRefusedIfItIsCutAtAnyBlock) {
   for (size_t blocks = (Agent::table_bytes(settings) - 1) / kBlock; blocks > 0; --blocks) {
     std::filesystem::resize_file(config.state_dir / "table", blocks * kBlock);
     EXPECT_THROW(open(), InputError) << blocks;
+  }
+}
+
+TEST_F(TableFileTest, OnADiskIsLeftAloneByASuccessorThatFails) {
+  Descriptor locked = TableFile::lock(config.state_dir);
+  if (lies_in_memory(locked)) GTEST_SKIP() << "the folder is not on a disk";
+  TableFile(config, Agent::table_bytes(settings), std::move(locked), TableFile::State::kInUse).bytes()[0] ^=
+      1;
+  EXPECT_EQ(Agent::table_owner(open().bytes()), kOwner);
+}
+
+TEST_F(TableFileTest, HasNoIdentityIfThatFileIsCutShort) {
+  const std::filesystem::path path = config.state_dir / "identity";
+  for (const bool is_a_guess : {false, true}) {
+    store_identity(config, kOwner, {.fabric = 1234567890, .is_a_guess = is_a_guess});
+    EXPECT_EQ(load_identity(config, kOwner).value_or(Identity{}).fabric, 1234567890U);
+    for (size_t size = std::filesystem::file_size(path); size-- > 0;) {
+      std::filesystem::resize_file(path, size);
+      EXPECT_FALSE(load_identity(config, kOwner)) << size;
+    }
   }
 }
 

@@ -21,7 +21,8 @@ std::optional<Identity> load_identity(const AgentConfig& config, NodeId id) {
     const std::string text = read_small_file(config.state_dir / kFile);
     absl::string_view rest = text;
     Identity identity{.is_a_guess = absl::ConsumeSuffix(&rest, kGuess)};
-    if (absl::ConsumePrefix(&rest, start_for(id)) && absl::SimpleAtoi(rest, &identity.fabric))
+    const bool is_whole = identity.is_a_guess || absl::ConsumeSuffix(&rest, "\n");
+    if (is_whole && absl::ConsumePrefix(&rest, start_for(id)) && absl::SimpleAtoi(rest, &identity.fabric))
       return identity;
   } catch (const InputError& error) {
     spdlog::debug("{}", error.what());
