@@ -96,42 +96,45 @@ TEST(OlderTable, IsGivenUpThoughAnotherSitesMonitorAnswersFirst) {
 }
 
 // The copy lacks the host's flows. The host takes no new ones, so one whose votes are freed goes to another.
-struct AnOlderCopy : DoubtedTable, testing::TestWithParam<bool> {
+struct AnOlderCopy : testing::TestWithParam<bool> {
   AnOlderCopy() {
-    has_witness = GetParam();
-    const Owned older = save();
-    open_flows(200ms);
+    host.has_witness = GetParam();
+    const Owned older = host.save();
+    host.open_flows(200ms);
     elsewhere = fabric.holds(5) + fabric.holds(6);
     EXPECT_LT(elsewhere, 30U);
     std::ranges::copy(older, fabric.table(kHost).begin());
   }
   void expect_it_to_be_given_up() {
     fabric.agent(kHost)->set_fault("closed");
-    for (int tries = 0; tries < 10; ++tries) open_flows(100ms);
+    for (int tries = 0; tries < 10; ++tries) host.open_flows(100ms);
     EXPECT_TRUE(fabric.agent(kHost)->finished());
     EXPECT_FALSE(fabric.agent(kHost)->trusts_table());
     EXPECT_EQ(fabric.count(Counter::kVoteReleased), 0U);
     EXPECT_EQ(fabric.holds(5) + fabric.holds(6), elsewhere) << "a second server";
   }
 
+  static constexpr uint32_t kHost = DoubtedTable::kHost;
+  DoubtedTable host;
+  WiredFabric& fabric = host.fabric;
   size_t elsewhere = 0;
 };
 
 TEST_P(AnOlderCopy, IsGivenUpWhateverItsWitnessSays) {
-  restart();
+  host.restart();
   expect_it_to_be_given_up();
 }
 
 TEST_P(AnOlderCopy, IsGivenUpThoughItsMonitorHasRestarted) {
   fabric.restart_forwarders({1});
-  restart();
+  host.restart();
   expect_it_to_be_given_up();
 }
 
 TEST_P(AnOlderCopy, IsGivenUpHoweverLateItsMonitorAnswers) {
-  header().last_hold_id = 30;  // Only the monitor can expose it.
+  host.header().last_hold_id = 30;  // Only the monitor can expose it.
   fabric.paused = {1};
-  restart();
+  host.restart();
   fabric.run_for(300ms);
   fabric.hand_over(kHost);
   fabric.run_for(300ms);

@@ -13,6 +13,7 @@
 #include "control/config/key_file.h"
 #include "control/registry/identity_file.h"
 #include "fabric/agent.h"
+#include "fabric/tables/hold_table.h"
 #include "state/table_in_memory.h"
 
 namespace ff {
@@ -109,6 +110,17 @@ TEST_F(TableFileTest, OnADiskIsLeftAloneByASuccessorThatFails) {
   TableFile(config, Agent::table_bytes(settings), std::move(locked), TableFile::State::kInUse).bytes()[0] ^=
       1;
   EXPECT_EQ(Agent::table_owner(open().bytes()), kOwner);
+}
+
+TEST_F(TableFileTest, OnADiskSaysWhenAHoldIsUnsaved) {
+  if (lies_in_memory(TableFile::lock(config.state_dir))) GTEST_SKIP() << "the folder is not on a disk";
+  TableFile file = open();
+  HoldTable table(file.bytes(), settings, {.owner = kOwner});
+  EXPECT_FALSE(file.has_unsaved_hold());
+  table.add(Hasher(settings.keys.hash_seed, settings.shards).key(Flow{}), 0, Seconds{1});
+  EXPECT_TRUE(file.has_unsaved_hold());
+  file.save();
+  EXPECT_FALSE(file.has_unsaved_hold());
 }
 
 TEST_F(TableFileTest, HasNoIdentityIfThatFileIsCutShort) {
