@@ -18,6 +18,7 @@ void ForwarderProcess::receive_from_player(Buffer packet) {
 }
 
 void ForwarderProcess::on_datagram(Bytes datagram) {
+  if (successor_) return unread_.push_back(copy_of(datagram));
   forwarder_ ? forwarder_->on_datagram(datagram, local_now())
              : startup_->on_datagrams({&datagram, 1}, local_now());
 }
@@ -60,26 +61,46 @@ void ForwarderProcess::boot() {
   take_membership(view);
 }
 
-void ForwarderProcess::hand_over() {
-  feed([this] {
-    const Snapshot& view = world_.etcd.view(node_.site);
+void ForwarderProcess::hand_over(int slow_slices, Duration slice_takes) {
+  feed([=, this] {
+    if (successor_) return;
     ForwarderPorts& ports = *this;
-    auto successor = std::make_unique<Forwarder>(new_settings(), node_, view, ports, local_now());
-    for (bool last = false; !last;) {
-      Archive saving;
-      forwarder_->save_slice(saving, view->revision);
-      Archive loading(saving.saved());
-      last = successor->load_slice(loading);
-    }
-    forwarder_ = std::move(successor);
-    forwarder_->set_draining(drains_ > 0);
-    on_membership(view);
+    successor_ =
+        std::make_unique<Forwarder>(new_settings(), node_, world_.etcd.view(node_.site), ports, local_now());
+    go_on_handing_over(slow_slices, slice_takes);
   });
+}
+
+bool ForwarderProcess::carry_slice(Revision known) {
+  Archive saving;
+  forwarder_->save_slice(saving, known);
+  Archive loading(saving.saved());
+  return successor_->load_slice(loading);
+}
+
+void ForwarderProcess::go_on_handing_over(int slow_slices, Duration slice_takes) {
+  if (slow_slices > 0) {
+    carry_slice(Revision::kNone);  // For a successor that is behind in etcd, none is the last.
+    const auto next_slice = [=, this, id = node_.id] {
+      if (node_.id != id) return;
+      for (const Buffer& datagram : std::exchange(unread_, {}))
+        forwarder_->on_datagram(datagram, local_now());
+      go_on_handing_over(slow_slices - 1, slice_takes);
+    };
+    return world_.timeline.after(slice_takes, [this, next_slice] { feed(next_slice); });
+  }
+  const Snapshot& view = world_.etcd.view(node_.site);
+  for (bool last = false; !last;) last = carry_slice(view->revision);
+  forwarder_ = std::move(successor_);
+  forwarder_->set_draining(drains_ > 0);
+  on_membership(view);
 }
 
 void ForwarderProcess::halt() {
   startup_.reset();
   forwarder_.reset();
+  successor_.reset();
+  unread_.clear();
   node_.id = NodeId::kNone;
 }
 

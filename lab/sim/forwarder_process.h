@@ -16,8 +16,9 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void leave() {
     feed([this] { forwarder_->leave(); });
   }
-  // A successor takes over, in no time.
-  void hand_over();
+  // A successor takes over. The forwarder first saves so many slices that each take `slice_takes`, and goes
+  // on between them with the datagrams that have waited. The other slices take no time.
+  void hand_over(int slow_slices = 0, Duration slice_takes = {});
   // This machine alone, and for good.
   void lose_etcd() {
     stall_watch();
@@ -50,6 +51,8 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   }
 
   void take_care();
+  bool carry_slice(Revision known);
+  void go_on_handing_over(int slow_slices, Duration slice_takes);
   void set_drains(int drains);
 
   uint16_t number_;
@@ -59,6 +62,8 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   std::unique_ptr<StartupForwarder> startup_;
   bool has_early_membership_ = false;
   std::unique_ptr<Forwarder> forwarder_;
+  std::unique_ptr<Forwarder> successor_;
+  std::vector<Buffer> unread_;  // While a slice is being saved.
 };
 
 }  // namespace ff::lab::sim

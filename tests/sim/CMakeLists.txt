@@ -20,7 +20,7 @@ add_test(NAME sim.lossy_path_seeds COMMAND flowfabric simulate --seed 1 --runs 4
 add_test(NAME sim.mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/find_mutants.py --check)
 set_tests_properties(sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.lossy_path_seeds sim.mutants_apply PROPERTIES LABELS sim)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2)
-add_test(NAME sim.leftover_votes COMMAND flowfabric simulate --seed 77310005 --kind long --expect "77310005:no recovery")
+add_test(NAME sim.leftover_votes COMMAND flowfabric simulate --seed 77310005 --kind long)
 set_tests_properties(sim.late_registrations sim.leftover_votes PROPERTIES LABELS sim TIMEOUT 120)
 
 add_executable(simulate_alone EXCLUDE_FROM_ALL simulate_alone.cc ${PROJECT_SOURCE_DIR}/cli/lab/simulate.cc)

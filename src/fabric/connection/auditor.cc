@@ -16,6 +16,12 @@ constexpr size_t kSmallTable = 1024;
 // A shard with nothing but old routes to audit is scanned once in so many laps, unless it is tiny.
 constexpr uint32_t kLapsPerCalmScan = 8;
 constexpr size_t kTinyShard = 16;
+constexpr size_t kScansPerRedating = 16;
+
+// A vote's rounds are kMargin old when it is redated. The difference allows for a clock that lags, and the
+// new ballot is yet below its host's floor.
+constexpr Duration kRedatedAge = kFloorLag + 1s;
+static_assert(kRedatedAge + kFloorLag <= kMargin);
 
 // A younger vote is still counted by its shard.
 bool lacks_its_route(const Vote& vote, Ballot now) {
@@ -26,6 +32,8 @@ bool lacks_its_route(const Vote& vote, Ballot now) {
 bool needs_next_lap(const Vote& vote, Protocol protocol, bool host_is_silent, Ballot now) {
   return host_is_silent ? protocol != Protocol::kTcp : lacks_its_route(vote, now);
 }
+
+bool is_misdated(const Vote& vote, Ballot now) { return vote.ahead || vote.ballot() > now + kFloorLag; }
 
 bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
   if (vote.disputed) return true;
@@ -108,6 +116,27 @@ uint32_t Auditor::take_turns(ShardId shard, uint32_t turn) {
   return std::exchange(last, {node_.peers.changes()}).laps_ago;
 }
 
+// A vote is marked at one turn, and redated at the next if it still has the mark. Only with a quorum and its
+// host in sight is our own clock known to be the fabric's.
+size_t Auditor::redate(ShardId shard) {
+  votes_.unsettle(shard);
+  if (!node_.peers.has_quorum() || node_.clocks.awake() < redated_at_[shard] + kMargin) return 0;
+  redated_at_[shard] = node_.clocks.awake();
+  const Ballot now = node_.clocks.ballot();
+  std::vector<std::pair<Flow, NodeId>> marked;
+  votes_.table().scan(shard, [&](const auto& flow, Vote& vote) {
+    if (!is_misdated(vote, now) || !node_.peers.alive(vote.host)) return;
+    if (vote.ahead) marked.emplace_back(flow.unpack(), NodeId{vote.host});
+    vote.ahead = !vote.ahead;
+  });
+  for (const auto& [flow, host] : marked) {
+    votes_.redate(node_.hasher.key(flow), host, now - kRedatedAge);
+    node_.counters.add(Counter::kAudits);
+    node_.transport.send(host, msg::Query{0, flow});
+  }
+  return votes_.table().size(shard) + kScansPerRedating * marked.size();
+}
+
 size_t Auditor::audit(ShardId shard) {
   if (shard == 0) begin_lap();
   const size_t scanned = votes_.table().size(shard);
@@ -121,6 +150,7 @@ size_t Auditor::audit(ShardId shard) {
   bool looks_again = false;
   size_t inactive = 0;
   size_t udp = 0;
+  bool has_misdated = false;
   const auto keep = [&](const auto& flow, Vote& vote) {
     Peer* host = node_.peers.find(vote.host);
     if (host == nullptr && may_go(flow.unpack(), vote.host)) {
@@ -134,6 +164,7 @@ size_t Auditor::audit(ShardId shard) {
     looks_again |= host == nullptr || needs_next_lap(vote, flow.protocol, silent, now);
     if (silent || host == nullptr) return true;
     if (vote.heard) vote.heard = false;
+    has_misdated |= is_misdated(vote, now);
     const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) < turns;
     if (is_due(vote, now, slow_turn)) {
       vote.disputed = false;
@@ -145,7 +176,7 @@ size_t Auditor::audit(ShardId shard) {
   if (scanned > 0) votes_.sweep(shard, keep);
   votes_.on_audited(shard, inactive, udp);
   if (looks_again) votes_.unsettle(shard);
-  return scanned;
+  return scanned + (has_misdated ? redate(shard) : 0);
 }
 
 }  // namespace ff

@@ -1,6 +1,9 @@
 // Rule 6: asks the hosts about old or disputed votes, in case a release was lost. The answer is a route or a
 // release. It also drops a retired host's votes once its clients must have gone. A UDP client that goes on
 // sending keeps its vote, and keeps the host from being forgotten.
+//
+// No floor would release a vote whose ballot lies in the future, and it would pass for later than its tuple's
+// next connection. So such a ballot is lowered, once every round that the vote may stand for is over.
 #pragma once
 
 #include "fabric/node.h"
@@ -33,8 +36,9 @@ class Auditor {
     uint32_t laps_ago = 0;
   };
 
-  // Returns how many votes it looked at.
+  // Both return their work, in votes looked at.
   size_t audit(ShardId shard);
+  size_t redate(ShardId shard);
   void begin_lap();
   uint32_t take_turns(ShardId shard, uint32_t turn);
   bool may_be_in_use(const Flow& flow) const;
@@ -50,6 +54,7 @@ class Auditor {
   absl::flat_hash_map<Flow, Time> heard_at_;        // The UDP tuples of retired hosts that are still in use.
   uint64_t sought_ = 0;                             // In this lap of the audit.
   uint64_t sought_last_lap_ = 0;
+  std::vector<Time> redated_at_{node_.settings.shards};  // On the awake clock.
   Time quorum_seen_at_ = node_.clocks.awake();
   Time split_counts_until_{};  // Any client may have been sending on the other side.
 };

@@ -30,7 +30,7 @@ void Deposits::on_deposit(Peer& from, const msg::Deposit& deposit) {
   if (bytes_ + deposit.votes.size() > kMostDepositedBytes) {
     give_up(seat);
   } else {
-    seat.arriving.entries.insert(seat.arriving.entries.end(), deposit.votes.begin(), deposit.votes.end());
+    seat.arriving.pages.emplace_back(deposit.votes.begin(), deposit.votes.end());
     bytes_ += deposit.votes.size();
     seat.missing.receive(page.first, page.last);
     if (!seat.missing.empty()) return;
@@ -54,9 +54,12 @@ std::optional<msg::Page> Deposits::read(SiteId site, ShardId shard) const {
   const Version* kept = find(site, shard);
   if (kept == nullptr) return std::nullopt;
   msg::Page page{.cover = kept->cover};
-  Reader reader(kept->entries);
-  while (!reader.empty()) reader.get(page.entries.emplace_back());
-  return reader.ok() ? std::optional(std::move(page)) : std::nullopt;
+  for (const Bytes votes : kept->pages) {
+    Reader reader(votes);
+    while (!reader.empty()) reader.get(page.entries.emplace_back());
+    if (!reader.ok()) return std::nullopt;
+  }
+  return page;
 }
 
 const Deposits::Version* Deposits::find(SiteId site, ShardId shard) const {
@@ -65,7 +68,7 @@ const Deposits::Version* Deposits::find(SiteId site, ShardId shard) const {
 }
 
 void Deposits::drop(Version& version) {
-  bytes_ -= version.entries.size();
+  for (const Bytes votes : version.pages) bytes_ -= votes.size();
   version = Version{};
 }
 
@@ -145,7 +148,7 @@ void Deposits::serialize(Archive& archive) {
   archive(started_at_, seats_, questions_);
   if (!archive.loading()) return;
   for (auto& [place, seat] : seats_) {
-    bytes_ += seat.kept.entries.size();
+    for (const Bytes votes : seat.kept.pages) bytes_ += votes.size();
     seat.missing.receive(0, UINT32_MAX);
   }
 }

@@ -28,7 +28,7 @@ class Deposits {
  private:
   struct Version {
     msg::Cover cover{};
-    std::vector<uint8_t> entries;
+    std::vector<std::vector<uint8_t>> pages;  // A vote is written against the one before it in its page.
   };
   struct Seat {
     std::pair<Revision, uint64_t> latest{};  // The tenure and the id of the version that is arriving.

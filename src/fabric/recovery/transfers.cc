@@ -44,7 +44,7 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
     sole_witness_.on_unseated(shard, before.since);
     unseated_.push_back(shard);
   } else if (!sole_witness_.has_votes_of(shard, before) || before.holder != NodeId::kNone) {
-    if (!seats_.mine(shard) || sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
+    if (!seats_.mine(shard) || sole_witness_.keeps_votes(shard)) votes_.clear(shard);
     sole_witness_.forget(shard);
   }
   if (before.holder != NodeId::kNone) former_holders_[shard] = before.holder;
@@ -67,7 +67,7 @@ void Transfers::drop_unseated_votes() {
     const Seat& seat = seats_.config(shard).seats[node_.self.site];
     if (!has_caught_up(node_.peers, node_.self.site, seat)) return false;
     sole_witness_.stop_keeping(shard);
-    if (!seats_.mine(shard)) votes_.table().clear(shard);
+    if (!seats_.mine(shard)) votes_.clear(shard);
     return true;
   });
 }
@@ -563,7 +563,7 @@ void Transfers::serialize(Archive& archive) {
       begin(shard);
       transfers_[shard]->votes_on = votes_on;  // It has the same votes, in the same configuration.
     }
-    if (!seats_.mine(shard) && !sole_witness_.keeps_votes(shard)) votes_.table().clear(shard);
+    if (!seats_.mine(shard) && !sole_witness_.keeps_votes(shard)) votes_.clear(shard);
   }
 }
 

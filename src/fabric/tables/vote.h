@@ -24,6 +24,7 @@ struct [[gnu::packed]] Vote {
   bool counted : 1;         // As a reset.
   bool of_one_round : 1;    // A proposal made it here, and no other round or copy has touched it.
   bool lap : 1;             // The parity of the auditor's lap in which that happened.
+  bool ahead : 1;           // The auditor has found its ballot in the future, and no round has come since.
 
   Ballot ballot() const { return Ballot{ballot_ms}; }
   Duration udp_age(Ballot now) const { return 1ms * (static_cast<uint32_t>(now) - server_isn); }
@@ -38,6 +39,17 @@ struct [[gnu::packed]] Vote {
     listed.server_isn = server_isn;
     listed.finished = finished;
     listed.superseded = superseded;
+  }
+  static Vote of(const msg::Listed& listed) {
+    return {.host = listed.route.host,
+            .hold = listed.route.hold,
+            .isn = listed.isn,
+            .server_isn = listed.server_isn,
+            .ballot_ms = static_cast<uint64_t>(listed.ballot),
+            .superseded = listed.superseded,
+            .has_isn = listed.has_isn,
+            .has_server_isn = listed.has_server_isn,
+            .finished = listed.finished};
   }
 };
 static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 36);

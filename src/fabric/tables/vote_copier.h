@@ -14,6 +14,8 @@ class VoteCopier {
   // True once every shard has been in a slice.
   bool save_slice(Archive& archive);
   void load_slice(Archive& archive);
+  // Throws if a vote has changed since the last slice, which calls the handover off.
+  void require_all_saved();
   // The next slice is a first one again.
   void abandon();
 

@@ -62,6 +62,7 @@ void Votes::keep_highest(const Key& key, Vote& vote, Ballot ballot, bool has_isn
     vote.has_isn = true;
   }
   vote.ballot_ms = static_cast<uint64_t>(std::max(vote.ballot(), ballot));
+  vote.ahead = false;
 }
 
 // A host that is only dead may be cut off, or come back, with its hold. No number is sure to tell that from
@@ -76,7 +77,7 @@ bool Votes::blocks(const Key& key, const Vote& rival, const msg::Propose& propos
 }
 
 void Votes::tell_all(const Key& key) {
-  if (observer_) table_.each(key, [&](const Vote& vote) { tell(key, vote); });
+  if (is_watched()) table_.each(key, [&](const Vote& vote) { tell(key, vote); });
 }
 
 Votes::Outcome Votes::vote_first(const Key& key, const msg::Propose& propose) {
@@ -96,7 +97,6 @@ Votes::Outcome Votes::vote_first(const Key& key, const msg::Propose& propose) {
 
 Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
                            absl::FunctionRef<bool(NodeId)> has_stopped) {
-  note_change(key);
   Vote* own = nullptr;
   bool has_rivals = false;
   bool has_forgotten = false;
@@ -132,7 +132,6 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
 }
 
 bool Votes::release(const Key& key, NodeId host, Ballot floor) {
-  note_change(key);
   bool released = false;
   Vote gone{};
   table_.erase(key, [&](const Vote& vote) {
@@ -152,7 +151,6 @@ bool Votes::release(const Key& key, NodeId host, Ballot floor) {
 }
 
 bool Votes::set_route(const Key& key, Route route, Isns isns) {
-  note_change(key);
   Vote* own = nullptr;
   size_t count = 0;
   table_.each(key, [&](Vote& vote) {
@@ -179,7 +177,6 @@ bool Votes::set_route(const Key& key, Route route, Isns isns) {
 }
 
 void Votes::finish(const Key& key, NodeId host, uint32_t isn) {
-  note_change(key);
   Vote* vote = find(key, host);
   if (vote == nullptr || !vote->has_isn || !is_same_syn(*vote, isn) || vote->finished) return;
   vote->finished = true;
@@ -188,7 +185,6 @@ void Votes::finish(const Key& key, NodeId host, uint32_t isn) {
 }
 
 bool Votes::merge(const Key& key, const msg::Listed& listed) {
-  note_change(key);
   unsettle(key.shard);
   Vote* vote = find(key, listed.route.host);
   Vote& merged = vote != nullptr ? *vote : add(key, {.host = listed.route.host});
@@ -213,6 +209,38 @@ bool Votes::merge(const Key& key, const msg::Listed& listed) {
   if (new_route && !key.flow.is_tcp()) merged.finished = listed.finished;
   tell(key, merged);
   return vote == nullptr || new_route;
+}
+
+void Votes::redate(const Key& key, NodeId host, Ballot latest) {
+  Vote* vote = find(key, host);
+  if (vote == nullptr || vote->ballot() <= latest) return;
+  vote->ballot_ms = static_cast<uint64_t>(latest);
+  if (key.flow.is_tcp()) {
+    if (const uint32_t isn = vote->isn; vote->has_isn) note_isn(key, host, isn);
+    vote->has_isn = vote->finished = vote->of_one_round = false;
+  }
+  tell(key, *vote);
+}
+
+Vote& Votes::restore(const Key& key, const msg::Listed& listed) {
+  const NodeId host = listed.route.host;
+  if (listed.any_isn) seen_.add(key, host, std::nullopt);
+  for (const uint32_t isn : listed.earlier_isns) seen_.add(key, host, isn);
+  Vote* known = find(key, host);
+  return known != nullptr ? *known = Vote::of(listed) : table_.add(key, Vote::of(listed));
+}
+
+void Votes::clear(const Key& key) {
+  while (const Vote* vote = table_.find(key)) {
+    const NodeId host = vote->host;
+    seen_.erase(key, host);
+    table_.erase(key, [&](const Vote& one) { return one.host == host; });
+  }
+}
+
+void Votes::clear(ShardId shard) {
+  if (changes_) table_.scan(shard, [&](const auto& flow, const Vote&) { note_change(flow.unpack()); });
+  table_.clear(shard);
 }
 
 msg::Listed Votes::listed(const Flow& flow, const Vote& vote) const {

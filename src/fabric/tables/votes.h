@@ -35,6 +35,14 @@ class Votes {
   void finish(const Key& key, NodeId host, uint32_t isn);
   // Rules 8 and 9. It may pass the limit, since no vote may be lost. True if the host or route is news.
   bool merge(const Key& key, const msg::Listed& listed);
+  // Lowers a ballot that no round can have had to `latest`, which must be above that of each of the vote's
+  // rounds. Their order is unknown, so the host's next word says which TCP connection is the tuple's.
+  void redate(const Key& key, NodeId host, Ballot latest);
+  // For a successor: puts the vote here just as its predecessor listed it. The observer is not told.
+  Vote& restore(const Key& key, const msg::Listed& listed);
+  // Nor is it told of these two, which drop all votes.
+  void clear(const Key& key);
+  void clear(ShardId shard);
   // Drops the shard's votes for which `keep(packed_flow, vote)` is false.
   template <typename Keep>
   void sweep(ShardId shard, Keep&& keep) {
@@ -42,7 +50,7 @@ class Votes {
     std::vector<std::pair<Flow, Vote>> gone;
     table_.sweep(shard, [&](const auto& flow, Vote& vote) {
       if (keep(flow, vote)) return true;
-      if (observer_) gone.emplace_back(flow.unpack(), vote);
+      if (is_watched()) gone.emplace_back(flow.unpack(), vote);
       return false;
     });
     for (const auto& [flow, vote] : gone) tell(hasher_.key(flow), vote, VoteEvent::kGone);
@@ -83,7 +91,7 @@ class Votes {
   // Called once a lap. Whether the shard has nothing new for the auditor: every vote from before the last
   // call has got its route, and nothing but plain openings and endings has happened since on_audited().
   bool begin_lap(ShardId shard);
-  // The observer hears of no change that is made through this.
+  // Neither the observer nor take_changes() hears of a change that is made through this.
   FlowTable<Vote>& table() { return table_; }
   const FlowTable<Vote>& table() const { return table_; }
 
@@ -115,10 +123,12 @@ class Votes {
   void note_isn(const Key& key, NodeId host, std::optional<uint32_t> isn);
   Outcome vote_first(const Key& key, const msg::Propose& propose);
 
-  void note_change(const Key& key) {
-    if (changes_) changes_->push_back(key.flow);
+  bool is_watched() const { return observer_ || changes_; }
+  void note_change(const Flow& flow) {
+    if (changes_ && (changes_->empty() || changes_->back() != flow)) changes_->push_back(flow);
   }
-  void tell(const Key& key, const Vote& vote, VoteEvent event = VoteEvent::kChanged) const {
+  void tell(const Key& key, const Vote& vote, VoteEvent event = VoteEvent::kChanged) {
+    note_change(key.flow);
     if (observer_) observer_(key, vote, event);
   }
   void tell_all(const Key& key);

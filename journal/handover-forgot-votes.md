@@ -1,0 +1,22 @@
+# A forwarder's handover forgot votes
+
+**Found by** the model-labelled tester of stored state, with real processes. A forwarder stalled for 150 ms and handed over, and the router moved new UDP flows
+between two sites. About 1,000 of 2,000 flows opened on two servers.
+
+**Cause.** The last slice saved the votes, and then the rest of the state. Saving the rest emptied the inbox, whose proposals were granted. The successor never got
+those votes, and granted the rival host. TCP's SYNs were open to the same race.
+
+**Fix.** The inbox is emptied before each slice. If a vote has changed all the same when the last slice is done, the handover is called off.
+
+Three slips of the same kind went with it. None could give a second server.
+
+- The copier and the ledger each had their own hooks, and the copier's missed swept and cleared votes. Both now hear of a change in one place.
+- The successor *merged* the votes, which weighs a tuple's votes against each other, and so could drop a route. Each is now carried as it is.
+- That also lost a UDP vote's age, and the mark of a disputed vote.
+
+**Cost.** The handover's format is 7. It is the old process that loses the votes, so no upgrade from 0.5.0 may go by a handover: the new program refuses at the
+greeting, before anything is saved. During a handover, packets wait for the whole inbox at each slice, and not only at the last.
+
+**Tests.** The simulator handed over in one instant, so it could not see this. Its slices can now take time, while datagrams wait.
+With the fix taken out, `ASlowHandover.KeepsTheVotesThatItsInboxAskedFor` reports a second server. `CarriedVotes` sends random tables through pages, deposits,
+the ledger and the handover, and compares each field.
