@@ -5,6 +5,7 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
 
@@ -21,7 +22,9 @@
 namespace ff {
 namespace {
 
-constexpr std::string_view kFormat = "4 4";  // The layouts of a Ledger and of its records.
+constexpr std::string_view kFormat = "5 4";  // The layouts of a Ledger and of its records.
+constexpr std::array<std::pair<int, std::string_view>, 3> kOlderFormats{{{2, "2 3"}, {3, "3 3"}, {4, "4 4"}}};
+constexpr std::string_view kMovedLedgers = "/dev/shm/flowfabric-ledger-";
 constexpr size_t kLedgerStepBytes = size_t{1} << 18;
 constexpr size_t kMostBytes = size_t{1} << 33;
 constexpr const char* kName = "ledger";
@@ -69,13 +72,7 @@ bool copies_on_write(const std::filesystem::path& folder) {
   return kind == BTRFS_SUPER_MAGIC || kind == kZfs;
 }
 
-Descriptor lock(const Config& config) {
-  std::filesystem::create_directories(config.forwarder_state_dir);
-  if (copies_on_write(config.forwarder_state_dir))
-    throw std::runtime_error("no ledger is kept on btrfs or ZFS, which could stall this forwarder");
-  const std::filesystem::path path =
-      config.forwarder_state_dir /
-      fmt::format("ledger-{}-{}", config.sites[config.node.site], config.forwarder_number);
+Descriptor lock_file(const std::filesystem::path& path) {
   Descriptor file(checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600),
                           "cannot open " + path.string()));
   for (const Time end = clock_now() + kLedgerLockPatience; flock(file.get(), LOCK_EX | LOCK_NB) < 0;) {
@@ -83,6 +80,35 @@ Descriptor lock(const Config& config) {
     std::this_thread::sleep_for(1ms);
   }
   return file;
+}
+
+// A ledger outlasts no reboot, so shared memory will do. It counts for as long as `link` leads to it.
+Descriptor lock_in_memory(const Config& config, const std::filesystem::path& link) {
+  const std::string name = fmt::format("{} {}", seed_fingerprint(config.settings.keys), link.string());
+  const std::string path = fmt::format("{}{:016x}", kMovedLedgers, XXH3_64bits(name.data(), name.size()));
+  Descriptor file = lock_file(path);
+  struct stat facts{};
+  checked(fstat(file.get(), &facts), "cannot read " + path);
+  if (facts.st_uid != geteuid() || facts.st_nlink != 1) throw std::runtime_error(path + " is another user's");
+  std::error_code no_link;
+  if (std::filesystem::read_symlink(link, no_link) == path) return file;
+  checked(ftruncate(file.get(), 0), "cannot empty " + path);
+  std::filesystem::remove(link);
+  std::filesystem::create_symlink(path, link);
+  return file;
+}
+
+Descriptor lock(const Config& config) {
+  std::filesystem::create_directories(config.forwarder_state_dir);
+  const std::string name =
+      fmt::format("ledger-{}-{}", config.sites[config.node.site], config.forwarder_number);
+  if (copies_on_write(config.forwarder_state_dir))
+    return lock_in_memory(config, std::filesystem::canonical(config.forwarder_state_dir) / name);
+  const std::filesystem::path path = config.forwarder_state_dir / name;
+  std::error_code no_link;  // There is one if the folder has been moved off such a file system.
+  if (std::filesystem::read_symlink(path, no_link).string().starts_with(kMovedLedgers))
+    std::filesystem::remove(path);
+  return lock_file(path);
 }
 
 }  // namespace
@@ -113,16 +139,20 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
   checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
   size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
   const bool may_be_old = witnessed == Time{} ? !is_successor : head.written_at < witnessed;
-  const bool is_sound = head.id != 0 && size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes && !may_be_old;
-  for (const int format : {2, 3}) {
-    if (!is_sound || is_successor || head.stamp != stamp_of(fmt::format("{} 3", format), config, file_))
-      continue;
-    convert(format, config.settings.shards);
+  const bool is_trusted = head.id != 0 && !may_be_old;
+  bool is_whole = size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes;
+  if (const size_t found = size_; is_trusted && is_whole && !is_successor && head.stamp == wanted.stamp)
+    is_whole = Ledger(this, config.settings.shards).bytes() + sizeof(Head) <= found;
+  for (const auto& [format, name] : kOlderFormats) {
+    if (!is_trusted || is_successor || head.stamp != stamp_of(name, config, file_)) continue;
+    is_whole = is_whole && convert(format, config.settings.shards);
+    if (!is_whole) break;
     head.stamp = wanted.stamp;
     checked(pwrite(file_.get(), &head.stamp, sizeof head.stamp, offsetof(Head, stamp)),
             "cannot write the ledger");
   }
-  if (!is_sound || head.stamp != wanted.stamp) {
+  if (!is_whole) spdlog::warn("the ledger has been cut short or damaged, so this forwarder begins a new one");
+  if (!is_trusted || !is_whole || head.stamp != wanted.stamp) {
     if (is_successor) throw std::runtime_error("this program cannot go on with the running one's ledger");
     checked(ftruncate(file_.get(), 0), "cannot empty the ledger");
     size_ = 0;
@@ -137,15 +167,16 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
 }
 
 // The file has no stamp meanwhile, so a crash leaves it blank and not wrong.
-void LedgerFile::convert(int format, uint32_t shards) {
+bool LedgerFile::convert(int format, uint32_t shards) {
   const std::vector<uint8_t> older(start(), start() + size_ - sizeof(Head));
   const LedgerStamp none{};
   checked(pwrite(file_.get(), &none, sizeof none, offsetof(Head, stamp)), "cannot write the ledger");
   std::memset(start(), 0, kLedgerStepBytes - sizeof(Head));
   Ledger ledger(this, shards);
-  convert_older_ledger(older, format, shards, ledger);
+  if (!convert_older_ledger(older, format, shards, ledger)) return false;
   size_ = whole_steps(sizeof(Head) + ledger.bytes());
   checked(ftruncate(file_.get(), static_cast<off_t>(size_)), "cannot shorten the ledger");
+  return true;
 }
 
 uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + sizeof(Head); }
@@ -167,6 +198,11 @@ void LedgerFile::on_written() {
   const Time next = witness_.written_at() + 1us;
   if (is_latest()) std::atomic_ref(written_at()).store(next, std::memory_order_release);
   witness_.set_written_at(next);
+}
+
+void LedgerFile::on_damaged() {
+  if (!std::exchange(is_damaged_, true))
+    spdlog::warn("a part of the ledger is damaged, so its votes must come from other nodes");
 }
 
 bool LedgerFile::reserve(size_t bytes) {

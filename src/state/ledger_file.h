@@ -24,10 +24,11 @@ class LedgerFile final : public LedgerMemory {
   uint8_t* start() const override;
   bool reserve(size_t bytes) override;
   void on_written() override;
+  void on_damaged() override;
 
  private:
   Time& written_at() const;
-  void convert(int format, uint32_t shards);
+  bool convert(int format, uint32_t shards);
   bool is_latest();
   bool grow(size_t size);
 
@@ -35,6 +36,7 @@ class LedgerFile final : public LedgerMemory {
   Mapping mapping_;
   TableWitness witness_;
   bool is_outdated_ = false;
+  bool is_damaged_ = false;
   uint64_t id_ = 0;
   size_t size_ = 0;
   Time is_full_until_{};

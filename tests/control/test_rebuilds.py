@@ -133,4 +133,35 @@ def test_a_forwarder_outlives_a_full_btrfs_as_its_state_dir(files: Fabric) -> No
     for port in range(10001, 10020):
         files.play(port)
     assert files.processes[node].poll() is None
-    assert list(inside.glob("ledger*")) == []
+    (ledger,) = inside.glob("ledger*")
+    assert ledger.readlink().parent == Path("/dev/shm")
+    ledger.readlink().unlink()
+
+
+def test_ledgers_speak_for_the_host_from_a_state_dir_on_btrfs_until_that_is_emptied(files: Fabric) -> None:
+    ledgers, image = files.folder / "ledgers", files.folder / "image"
+    ledgers.mkdir(exist_ok=True)
+    script = f"truncate -s 200M {image}; mkfs.btrfs -q {image}; mount -o loop {image} {ledgers}; "
+    script += f"mount -t tmpfs none /dev/shm; touch {image}.mounted; exec sleep infinity"
+    files.spawn("mounts", ["unshare", "--mount", "sh", "-ec", script])
+    eventually(Path(f"{image}.mounted").exists)
+    inside = ["nsenter", "--mount", f"--target={files.processes['mounts'].pid}"]
+
+    def start_forwarders() -> None:
+        for node in FORWARDERS:
+            files.spawn(node, inside, [PROGRAM, "forwarder", "--config", files.file(node)])
+
+    files.start_etcd()
+    start_forwarders()
+    for node in set(files.nodes) - set(FORWARDERS):
+        files.start(node)
+    eventually(lambda: all(files.status(node)["seats_caught_up"] == 4096 for node in FORWARDERS))
+    eventually(lambda: files.status(ABSENT)["in_touch"])
+    files.kill(*FORWARDERS, ABSENT)
+    start_forwarders()
+    assert files.play(20000)[0] != "east"
+
+    files.kill(*FORWARDERS, "west-agent", "central-agent")  # With their deposits.
+    subprocess.run([*inside, "find", ledgers, "-mindepth", "1", "-delete"], check=True)
+    start_forwarders()
+    eventually(lambda: "east/host0" in files.status("west-forwarder")["awaited_hosts"])

@@ -254,6 +254,62 @@ TEST(Ledger, TakesAVoteWithMoreIsnsThanAPageHoldsToHaveAny) {
   EXPECT_TRUE(ledger.read(0).value().front().any_isn);
 }
 
+TEST(Ledger, DoesNotGrowAfterManyCopiesThatWereNotOwed) {
+  Memory memory(1 << 22);
+  Ledger ledger(&memory, kTwoShards);
+  std::array<Isns, kTwoShards> kept;
+  for (uint32_t copy = 0; copy < 10'000; ++copy) rewrite(ledger, copy % kTwoShards, {});
+  churn(ledger, kept, 20'000);
+  EXPECT_LT(memory.most_reserved, 30'000U);
+}
+
+// Each of many shards has a copy and later changes, and each sector of the ledger is harmed in turn. The
+// first is spared, since a file without it is no ledger.
+void expect_equal_or_lost(const std::function<void(MutableBytes rest)>& harm) {
+  constexpr uint32_t kManyShards = 128;
+  constexpr size_t kSectorBytes = 512;
+  Memory memory(1 << 17);
+  Ledger ledger(&memory, kManyShards);
+  std::vector<Isns> kept(kManyShards);
+  std::mt19937 random(1);
+  for (ShardId shard = 0; shard < kManyShards; ++shard) {
+    for (size_t votes = random() % 16; votes > 0; --votes) kept[shard].insert(random() % 1'000'000);
+    ledger.note_voting(shard, kTenure);
+    rewrite(ledger, shard, kept[shard]);
+  }
+  for (uint32_t isn = 1; isn < 300; ++isn) append(ledger, random() % kManyShards, isn);
+
+  const auto fields = [](const msg::Listed& listed) { return boost::pfr::structure_tie(listed); };
+  std::array<size_t, 2> lost_and_whole{};
+  for (size_t at = kSectorBytes; at < ledger.bytes(); at += kSectorBytes) {
+    Memory left(memory.bytes);
+    harm(left.bytes.subspan(at));
+    const Ledger successor(&left, kManyShards);
+    for (ShardId shard = 0; shard < kManyShards; ++shard) {
+      const std::optional<std::vector<msg::Listed>> found = successor.read(shard);
+      ++lost_and_whole[found ? 1 : 0];
+      ASSERT_TRUE(!found || std::ranges::equal(*found, ledger.read(shard).value(), {}, fields, fields))
+          << "shard " << shard << " after harm at " << at;
+      ASSERT_FALSE(successor.has_no_votes_since(shard, kTenure))
+          << "shard " << shard << " after harm at " << at;
+    }
+  }
+  EXPECT_GT(std::ranges::min(lost_and_whole), 0U);
+}
+
+TEST(Ledger, ThatIsCutAnywhereIsEqualOrLost) {
+  expect_equal_or_lost([](MutableBytes rest) { std::ranges::fill(rest, 0); });
+}
+
+TEST(Ledger, WithAHoleAnywhereIsEqualOrLost) {
+  for (const size_t bytes : {512, 4096})
+    expect_equal_or_lost([&](MutableBytes rest) { std::ranges::fill(rest.first(bytes), 0); });
+}
+
+TEST(Ledger, WithAChangedByteIsEqualOrLost) {
+  expect_equal_or_lost([](MutableBytes rest) { rest[5] ^= 0x10; });
+}
+
 TEST(Ledger, CanBeWrittenAnewAfterDamage) {
   for (uint32_t seed = 0; seed < 200; ++seed) {
     Memory memory(1 << 16);

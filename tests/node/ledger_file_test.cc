@@ -127,6 +127,22 @@ TEST_F(LedgerFileTest, IsBlankIfItWasCutShort) {
   expect_blank();
 }
 
+TEST_F(LedgerFileTest, IsBlankIfItWasCutAtAStepOfItsGrowth) {
+  constexpr size_t kStepBytes = 256 << 10;
+  for (size_t steps = 1; steps <= 3; ++steps) {
+    {
+      const std::unique_ptr<LedgerFile> memory = open();
+      id = memory->id();
+      Ledger ledger(memory.get(), config.settings.shards);
+      ledger.rewrite(0, Revision{7}, [](Ledger::Copy&) {});
+      while (ledger.bytes() < 3 * kStepBytes) ledger.append({}, {.host = NodeId{5}}, VoteEvent::kFirst);
+    }
+    EXPECT_EQ(open()->id(), id);
+    fs::resize_file(file, steps * kStepBytes);
+    expect_blank();
+  }
+}
+
 TEST_F(LedgerFileTest, PassesOnlyToASuccessor) {
   Inheritance inheritance;
   EXPECT_EQ(LedgerFile::open(config, inheritance, /*is_successor=*/true), nullptr);

@@ -27,6 +27,7 @@ using testing::ElementsAre;
 const fs::path kFolder = SOURCE_DIR "/tests/node/released-0.1.0";
 const fs::path kSecondFolder = SOURCE_DIR "/tests/node/released-0.2.0";
 const fs::path kFourthFolder = SOURCE_DIR "/tests/node/released-0.4.0";
+const fs::path kFifthFolder = SOURCE_DIR "/tests/node/released-0.5.0";
 
 std::string content_of(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
@@ -113,9 +114,10 @@ TEST_F(ReleasedTable, KeepsItsConnections) {
   EXPECT_EQ(half_open->attempt_server_next, 9001);
 }
 
-Mirror released_fabric(const fs::path& folder = kFolder) {
+Mirror released_fabric(const fs::path& folder = kFolder,
+                       std::vector<std::string> sites = {"west", "central", "east"}) {
   Config config;
-  config.sites = {"west", "central", "east"};
+  config.sites = std::move(sites);
   config.etcd.prefix = "/flowfabric/";
   Mirror mirror(config);
   for (const fs::directory_entry& file : fs::recursive_directory_iterator(folder / "etcd")) {
@@ -329,29 +331,31 @@ TEST_F(FourthReleasedFiles, KeepWhatAnAgentHadBesideItsTable) {
   EXPECT_FALSE(has_accepted_services(config));
 }
 
+std::unique_ptr<LedgerFile> open_ledger(const Config& config) {
+  Inheritance inheritance;
+  return LedgerFile::open(config, inheritance, /*is_successor=*/false);
+}
+
 // A ledger's stamp ends with its file and its machine's boot, so only those are this run's.
-TEST_F(FourthReleasedFiles, KeepAForwardersVotes) {
+void plant_ledger(const Config& config, std::string released, std::string_view kept_stamp) {
   constexpr size_t kWrittenAt = 8;
   constexpr size_t kStampAt = 16;
   constexpr size_t kHeadBytes = 256;
-  const std::string_view kept = "3 3 0fca400d 0 0 ";
-  const Config config = read("loopback-forwarder");
-  const auto open = [&] {
-    Inheritance inheritance;
-    return LedgerFile::open(config, inheritance, /*is_successor=*/false);
-  };
-  open();
-  const fs::path file = config.forwarder_state_dir / "ledger-west-0";
+  open_ledger(config);
+  const fs::path file = config.forwarder_state_dir / ("ledger-" + config.sites[0] + "-0");
   const std::string blank = content_of(file);
-  std::string released = content_of(kFourthFolder / "ledger");
-  ASSERT_EQ(released.substr(kStampAt, kept.size()), kept);
-  const size_t own = kStampAt + kept.size();
+  ASSERT_EQ(released.substr(kStampAt, kept_stamp.size()), kept_stamp);
+  const size_t own = kStampAt + kept_stamp.size();
   released.replace(own, kHeadBytes - own, blank, own, kHeadBytes - own);
   released.replace(kWrittenAt, sizeof(Time), blank, kWrittenAt, sizeof(Time));
-  std::ofstream(file, std::ios::in | std::ios::binary) << released;
+  std::ofstream(file, std::ios::binary) << released;
+}
 
-  open();  // This converts it, and the next must find it whole.
-  const std::unique_ptr<LedgerFile> memory = open();
+TEST_F(FourthReleasedFiles, KeepAForwardersVotes) {
+  const Config config = read("loopback-forwarder");
+  plant_ledger(config, content_of(kFourthFolder / "ledger"), "3 3 0fca400d 0 0 ");
+  open_ledger(config);  // This converts it, and the next must find it whole.
+  const std::unique_ptr<LedgerFile> memory = open_ledger(config);
   EXPECT_EQ(memory->id(), 1404050255266117555U);
   const Ledger ledger(memory.get(), kShards);
   std::map<uint16_t, NodeId> hosts;
@@ -366,6 +370,100 @@ TEST_F(FourthReleasedFiles, KeepAForwardersVotes) {
   EXPECT_EQ(hosts.size(), 22);
   EXPECT_THAT((std::array{hosts[5001], hosts[5003], hosts[5005], hosts[6008], hosts[6001], hosts[6003]}),
               ElementsAre(NodeId{6}, NodeId{7}, NodeId{8}, NodeId{6}, NodeId{7}, NodeId{8}));
+}
+
+// In that fabric 150 TCP connections of one shard opened, and every forwarder stopped and started. Then 30
+// UDP flows opened, from the addresses 10.0.0.1 to 10.0.0.30.
+class FifthReleasedFiles : public ReleasedTable {
+ protected:
+  static constexpr NodeId kHost{6};
+  static constexpr uint64_t kLedger = 9502868556819986778U;
+  using VotesByShard = std::vector<std::vector<msg::Listed>>;
+
+  FifthReleasedFiles() : ReleasedTable(kFifthFolder, kHost) {
+    fs::copy(kFifthFolder / "config", folder_);
+    fs::copy(kFifthFolder / "state_dir", folder_ / "s0h0");
+    fs::permissions(folder_ / "fabric.key", fs::perms::owner_read);
+  }
+  ~FifthReleasedFiles() override { fs::remove_all(folder_); }
+
+  // Nothing if the forwarder begins a new ledger.
+  std::optional<VotesByShard> votes_in(const std::string& released) const {
+    const Config config = read_config(folder_ / "forwarder.toml");
+    plant_ledger(config, released, "4 4 0bfd6b46 0 0 ");
+    open_ledger(config);  // This converts it, and the next must find it whole.
+    const std::unique_ptr<LedgerFile> memory = open_ledger(config);
+    if (memory->id() != kLedger) return std::nullopt;
+    const Ledger ledger(memory.get(), kShards);
+    VotesByShard votes;
+    for (uint32_t index = 0; index < kShards; ++index) {
+      const auto shard = static_cast<ShardId>(index);
+      EXPECT_TRUE(ledger.tenure(shard) == Revision{18} && !ledger.has_no_votes_since(shard, Revision{18}));
+      votes.push_back(ledger.read(shard).value());
+    }
+    return votes;
+  }
+
+  const fs::path folder_ = testing::TempDir() + "flowfabric-released-" + std::to_string(getpid());
+};
+
+TEST_F(FifthReleasedFiles, KeepAHostsConnectionsAndClaims) {
+  const Config config = read_config(folder_ / "agent.toml");
+  const HoldTable table = open();
+  EXPECT_EQ(table.size(), 62);
+  for (const uint32_t client : {1, 6, 7, 9, 17, 21, 22, 26}) {
+    const Flow flow{
+        {IpAddress::v4(0x0a000000 + client), 40000}, {IpAddress::v4(0xc6336401), 7777}, Protocol::kUdp};
+    EXPECT_NE(table.find(Hasher(settings_.keys.hash_seed, kShards).key(flow)), nullptr) << client;
+  }
+  EXPECT_EQ(load_identity(config.agent, kHost), Identity{17344299497388963026U});
+  EXPECT_EQ(OverrideFile(config.agent).overrides(), (Overrides{{"match", {.weight = 7}}}));
+  EXPECT_EQ(TableOwner::read(config.agent.state_dir).value().address, config.node.address);
+  EXPECT_EQ(ClaimFile(config.agent.state_dir, kHost).load().at({0, 7777}).claimant.owner, "match1");
+  EXPECT_TRUE(has_accepted_services(config));
+}
+
+TEST_F(FifthReleasedFiles, FitTheNodesSeatsAndClaimsInEtcd) {
+  const FabricRecord fabric =
+      decode_fabric({"fabric", content_of(kFifthFolder / "etcd/fabric@22"), EtcdRevision{22}});
+  EXPECT_NO_THROW(check_fits(read_config(folder_ / "forwarder.toml"), fabric));
+  const auto membership = released_fabric(kFifthFolder, fabric.sites).snapshot();
+  const SiteMembers& first = membership->sites[0];
+  EXPECT_EQ(std::ranges::count(first.seating->seats, NodeId{17}, &Seat::holder), kShards);
+  EXPECT_EQ(first.seating->lines.at(0).ledger, kLedger);
+  EXPECT_EQ(first.hosts->at(0).backends.at(0).weight, 7);
+  EXPECT_TRUE(membership->sites[2].hosts->at(0).backends.at(0).draining);
+  EXPECT_EQ(membership->claims.owner({0, 7777}), kHost);
+}
+
+TEST_F(FifthReleasedFiles, KeepAForwardersVotesThoughSomeAreFromTheFuture) {
+  const VotesByShard votes = votes_in(content_of(kFifthFolder / "ledger")).value();
+  const Ballot stopped_by = Ballot{} + 1min + 15s;
+  std::map<uint32_t, size_t> by_host;
+  size_t from_the_future = 0;
+  for (const msg::Listed& vote : votes | std::views::join) {
+    ++by_host[static_cast<uint32_t>(vote.route.host)];
+    from_the_future += vote.ballot > stopped_by ? 1 : 0;
+    EXPECT_NE(vote.route.hold, HoldId::kNone);
+  }
+  EXPECT_EQ(by_host, (std::map<uint32_t, size_t>{{6, 62}, {7, 70}, {9, 48}}));
+  EXPECT_GT(from_the_future, 50);
+}
+
+TEST_F(FifthReleasedFiles, GiveTheSameVotesOrNoneIfAPageOfTheLedgerIsLost) {
+  constexpr size_t kPage = 4096;
+  const std::string released = content_of(kFifthFolder / "ledger");
+  const VotesByShard whole = votes_in(released).value();
+  const auto fields = [](const msg::Listed& listed) { return boost::pfr::structure_tie(listed); };
+  for (size_t at = kPage; at < released.size(); at += kPage) {
+    for (const size_t bytes : {kPage, released.size() - at}) {
+      const std::optional<VotesByShard> found =
+          votes_in(std::string(released).replace(at, bytes, bytes, '\0'));
+      EXPECT_TRUE(!found ||
+                  std::ranges::equal(*found | std::views::join, whole | std::views::join, {}, fields, fields))
+          << bytes << " zeros at " << at;
+    }
+  }
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ class LedgerMemory {
   virtual bool reserve(size_t bytes) = 0;
   // Follows each change, before any message tells of it. No copy from before may be used again.
   virtual void on_written() {}
+  // A shard's votes are not as they were written.
+  virtual void on_damaged() {}
 };
 
 class ForwarderPorts : public Ports {

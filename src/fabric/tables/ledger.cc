@@ -23,6 +23,14 @@ constexpr int64_t kLeastCopyBytes = 1024;  // A smaller copy takes about as long
 constexpr int64_t kUsualRecordBytes = 25;
 constexpr int64_t kUsualChangeBytes = 40;
 
+// Before every tenure. Only blank or damaged memory has kNone.
+constexpr Revision kNeverVoted{1};
+
+uint32_t add_to_sum(uint32_t sum, const uint8_t* from, const uint8_t* to) {
+  if (from == to) return sum;
+  return static_cast<uint32_t>(XXH3_64bits_withSeed(from, static_cast<size_t>(to - from), sum));
+}
+
 // In one store, after all that it makes valid.
 template <typename T>
 void commit(T& word, T value) {
@@ -71,12 +79,12 @@ class LastRecords {
 }  // namespace
 
 Ledger::Ledger(LedgerMemory* memory, uint32_t shards)
-    : memory_(memory), fixed_bytes_(sizeof(Head) + shards * (sizeof(Chain) + sizeof(Place))) {
+    : memory_(memory), fixed_bytes_(sizeof(Head) + shards * (sizeof(Chain) + sizeof(Newest))) {
   if (memory_ != nullptr && !memory_->reserve(fixed_bytes_)) memory_ = nullptr;
   if (memory_ == nullptr) return;
   head_ = reinterpret_cast<Head*>(memory_->start());
   chains_ = {reinterpret_cast<Chain*>(head_ + 1), shards};
-  newest_ = reinterpret_cast<Place*>(chains_.data() + shards);
+  newest_ = reinterpret_cast<Newest*>(chains_.data() + shards);
   blocks_ = memory_->start() + fixed_bytes_;
 }
 
@@ -119,6 +127,7 @@ uint8_t* Ledger::make_room(uint8_t* at, const uint8_t* unsealed) {
   const std::optional<ShardId> last = oldest();
   const uint64_t tail = last ? chains_[*last].age % kMostBlocks : block_of(unsealed);
   uint32_t& next = successor(block_of(at));
+  if (next >= head_->blocks) next = static_cast<uint32_t>(tail);  // It has been damaged.
   if (next == tail) {
     const uint32_t fresh = head_->blocks;
     if (fresh >= kMostBlocks || !memory_->reserve(fixed_bytes_ + (fresh + 1) * kBlockBytes)) return nullptr;
@@ -146,12 +155,18 @@ std::optional<ShardId> Ledger::oldest() {
 
 void Ledger::note_voting(ShardId shard, Revision tenure) {
   if (memory_ == nullptr || tenure <= chains_[shard].voted_in) return;
+  if (head_->voted_in == Revision::kNone) {
+    for (Chain& chain : chains_) chain.voted_in = std::max(chain.voted_in, kNeverVoted);
+  }
+  commit(head_->voted_in, std::max(head_->voted_in, tenure));
   chains_[shard].voted_in = tenure;
   memory_->on_written();
 }
 
 bool Ledger::has_no_votes_since(ShardId shard, Revision since) const {
-  return memory_ != nullptr && chains_[shard].voted_in < since && memory_->reserve(fixed_bytes_);
+  if (memory_ == nullptr) return false;
+  const Revision own = chains_[shard].voted_in;
+  return (own != Revision::kNone ? own : head_->voted_in) < since && memory_->reserve(fixed_bytes_);
 }
 
 void Ledger::Copy::add(const Flow& flow, const Vote& vote, VoteEvent event) {
@@ -159,7 +174,8 @@ void Ledger::Copy::add(const Flow& flow, const Vote& vote, VoteEvent event) {
 }
 
 bool Ledger::Copy::go_on() {
-  at_ = ledger_.make_room(at_, first_);
+  sum_ = add_to_sum(sum_, summed_to_, at_);
+  summed_to_ = at_ = ledger_.make_room(at_, first_);
   limit_ = at_ != nullptr ? ledger_.limit_of(at_) : nullptr;
   return at_ != nullptr;
 }
@@ -167,17 +183,18 @@ bool Ledger::Copy::go_on() {
 std::optional<size_t> Ledger::try_rewrite(ShardId shard, Revision tenure, List list) {
   uint8_t* end = find(head_->end);
   if (end == nullptr) end = begin_ring();
-  Copy copy(*this, make_room(end, end));
+  Copy copy(*this, shard, make_room(end, end));
   if (copy.go_on()) list(copy);
   if (!copy.go_on()) return std::nullopt;
   const Place seal = place_of(copy.at_);
-  *reinterpret_cast<Seal*>(blocks_ + size_t{seal} * 4) = {0, place_of(copy.first_), copy.records_};
+  uint8_t* link = blocks_ + size_t{seal} * 4;
+  *reinterpret_cast<Seal*>(link) = {0, place_of(copy.first_), copy.records_};
   commit(head_->end, static_cast<Place>(seal + sizeof(Seal) / 4));
   copies_known_ = ++head_->copies;
 
   Chain& chain = chains_[shard];
   // In this order: the old age only keeps more of the ring than the new copy needs.
-  commit(newest_[shard], seal);
+  commit(newest_[shard], {seal, add_to_sum(copy.sum_, link, link + sizeof(Seal))});
   commit(chain.age, head_->copies * kMostBlocks + block_of(copy.first_));
   commit(chain.tenure, tenure);
   by_age_.emplace_back(chain.age, shard);
@@ -195,13 +212,15 @@ size_t Ledger::rewrite(ShardId shard, Revision tenure, List list) {
     if (is_its_turn) records = try_rewrite(shard, tenure, list);  // That has freed its own room.
   }
   const int64_t bytes = static_cast<int64_t>(records.value_or(0)) * kUsualRecordBytes;
-  if (is_its_turn) owed_bytes_ -= std::max(bytes, kLeastCopyBytes);
+  // A copy that was not owed earns nothing for later, or the ring would grow until that had been used up.
+  if (is_its_turn) owed_bytes_ = std::max<int64_t>(owed_bytes_, 0) - std::max(bytes, kLeastCopyBytes);
   if (leaves_a_hole) owed_bytes_ += kCopiedForAByte * bytes;
   return records.value_or(0);
 }
 
 void Ledger::append(const Key& key, const Vote& vote, VoteEvent event) {
-  if (memory_ == nullptr || newest_[key.shard] == 0) return;
+  if (memory_ == nullptr || newest_[key.shard].link == 0) return;
+  Newest& newest = newest_[key.shard];
   uint8_t* end = find(head_->end);
   uint8_t* link = make_room(end, end);
   if (link == nullptr) [[unlikely]] {
@@ -209,12 +228,12 @@ void Ledger::append(const Key& key, const Vote& vote, VoteEvent event) {
     return drop(key.shard);
   }
   prefetch_lines(link + 256, 1);
-  *reinterpret_cast<Place*>(link) = newest_[key.shard];
+  *reinterpret_cast<Place*>(link) = newest.link;
   end = key.flow.is_v4()
             ? LedgerRecords<4>().write(link + sizeof(Place), PackedFlow<4>::of(key.flow), vote, event)
             : LedgerRecords<16>().write(link + sizeof(Place), PackedFlow<16>::of(key.flow), vote, event);
   commit(head_->end, place_of(end));
-  commit(newest_[key.shard], place_of(link));
+  commit(newest, {place_of(link), add_to_sum(newest.sum, link, end)});
   owed_bytes_ += kCopiedForAByte * kUsualChangeBytes;
   memory_->on_written();
 }
@@ -222,37 +241,51 @@ void Ledger::append(const Key& key, const Vote& vote, VoteEvent event) {
 void Ledger::drop(ShardId shard) {
   if (memory_ == nullptr) return;
   commit(chains_[shard].tenure, Revision::kNone);
-  commit(newest_[shard], Place{0});
+  commit(newest_[shard], {});
   memory_->on_written();
 }
 
 // Oldest first. False if the chain is gone or damaged.
 bool Ledger::replay(ShardId shard, auto&& visit) const {
-  if (tenure(shard) == Revision::kNone || !memory_->reserve(bytes())) return false;
+  if (tenure(shard) == Revision::kNone || !memory_->reserve(fixed_bytes_)) return false;
+  const bool is_whole = follow(shard, visit) == newest_[shard].sum;
+  if (!is_whole) memory_->on_damaged();
+  return is_whole;
+}
+
+// Returns the sum of what it has read, or nothing if a link leads nowhere.
+std::optional<uint32_t> Ledger::follow(ShardId shard, auto&& visit) const {
   const auto older = [](const uint8_t* link) { return *reinterpret_cast<const Place*>(link); };
   std::vector<const uint8_t*> changes;
-  const uint8_t* link = find(newest_[shard]);
+  const uint8_t* link = find(newest_[shard].link);
   for (; link != nullptr && older(link) != 0; link = find(older(link))) {
     if (link >= limit_of(link) || changes.size() * kUsualRecordBytes > head_->blocks * kBlockBytes)
-      return false;
-    changes.push_back(link + sizeof(Place));
+      return std::nullopt;
+    changes.push_back(link);
   }
-  if (link == nullptr || link > limit_of(link)) return false;
+  if (link == nullptr || link > limit_of(link)) return std::nullopt;
 
   std::pair<LedgerRecords<4>, LedgerRecords<16>> runs;
   const auto read_one = [&](const uint8_t* at) {
     return (*at & LedgerRecords<16>::kIpv6) == 0 ? runs.first.read(at, visit) : runs.second.read(at, visit);
   };
   const Seal seal = *reinterpret_cast<const Seal*>(link);
-  if (seal.records > size_t{head_->blocks} * kBlockWords) return false;
+  if (seal.records > size_t{head_->blocks} * kBlockWords) return std::nullopt;
   const uint8_t* at = find(seal.first);
+  const uint8_t* summed_to = at;
+  uint32_t sum = shard;
   for (uint32_t left = seal.records; left > 0; --left) {
-    if (at != nullptr && at >= limit_of(at)) at = find(successor(block_of(at)) * kBlockWords + 1);
-    if (at == nullptr) return false;
+    if (at != nullptr && at >= limit_of(at)) {
+      sum = add_to_sum(sum, summed_to, at);
+      summed_to = at = find(successor(block_of(at)) * kBlockWords + 1);
+    }
+    if (at == nullptr) return std::nullopt;
     at = read_one(at);
   }
-  for (; !changes.empty(); changes.pop_back()) read_one(changes.back());
-  return true;
+  sum = add_to_sum(add_to_sum(sum, summed_to, at), link, link + sizeof(Seal));
+  for (; !changes.empty(); changes.pop_back())
+    sum = add_to_sum(sum, changes.back(), read_one(changes.back() + sizeof(Place)));
+  return sum;
 }
 
 size_t Ledger::move_up(ShardId shard) {

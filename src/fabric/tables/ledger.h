@@ -3,7 +3,8 @@
 // some time, and the changes since. Shards are copied anew in turn, oldest first, which frees the ring's
 // tail.
 //
-// A change is here before any message tells of it, and the process may die between any two stores.
+// A change is here before any message tells of it, and the process may die between any two stores. Each
+// chain has a checksum, so one that has been damaged counts as lost, and never as shorter.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -33,13 +34,16 @@ class Ledger {
    private:
     friend Ledger;
 
-    Copy(Ledger& ledger, uint8_t* first) : ledger_(ledger), first_(first), at_(first), limit_(first) {}
+    Copy(Ledger& ledger, ShardId shard, uint8_t* first)
+        : ledger_(ledger), first_(first), at_(first), limit_(first), summed_to_(first), sum_(shard) {}
     bool go_on();
 
     Ledger& ledger_;
     uint8_t* first_;
     uint8_t* at_;  // Null if there was no room, like the next.
     uint8_t* limit_;
+    uint8_t* summed_to_;
+    uint32_t sum_;
     uint32_t records_ = 0;
     std::tuple<LedgerRecords<4>, LedgerRecords<16>> runs_;
   };
@@ -81,17 +85,22 @@ class Ledger {
  private:
   using Place = uint32_t;  // Counts words of four bytes from the first block. No record is at 0.
 
-  // The memory has a Head, each shard's Chain, the Place of each shard's newest link, and the blocks. Blank
-  // memory is an empty ledger.
+  // The memory has a Head, each shard's Chain, each shard's Newest, and the blocks. Blank memory is an empty
+  // ledger.
   struct Head {
     uint32_t blocks;
     Place end;
     uint64_t copies;
+    Revision voted_in;  // The latest of any chain. Once it is set, so is every chain's.
   };
   struct Chain {
     Revision tenure;
     Revision voted_in;
     uint64_t age;  // The number of its copy, and below that the block in which the copy begins.
+  };
+  struct alignas(uint64_t) Newest {
+    Place link;
+    uint32_t sum;  // Of the chain up to there.
   };
   // A chain's first link, which follows its copy. Each later link is the Place of the one before, and a
   // record.
@@ -110,12 +119,13 @@ class Ledger {
   uint8_t* make_room(uint8_t* at, const uint8_t* unsealed);
   std::optional<size_t> try_rewrite(ShardId shard, Revision tenure, List list);
   bool replay(ShardId shard, auto&& visit) const;
+  std::optional<uint32_t> follow(ShardId shard, auto&& visit) const;
 
   LedgerMemory* memory_;
   size_t fixed_bytes_;
   Head* head_ = nullptr;
   std::span<Chain> chains_;
-  Place* newest_ = nullptr;  // Apart from the chains, so that they all stay in the processor's cache.
+  Newest* newest_ = nullptr;  // Apart from the chains, so that they all stay in the processor's cache.
   uint8_t* blocks_ = nullptr;
   std::deque<std::pair<uint64_t, ShardId>> by_age_;  // Some have been replaced or dropped since.
   uint64_t copies_known_ = 0;
