@@ -106,9 +106,8 @@ Descriptor TableFile::lock(const fs::path& folder) {
   const fs::path path = folder / kTable;
   for (const Time end = clock_now() + kLockPatience;; std::this_thread::sleep_for(1ms)) {
     Descriptor file = open_table_at(path);
-    struct stat facts{};  // The agent that had it may have moved it since.
-    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fstat(file.get(), &facts) == 0 && facts.st_nlink > 0)
-      return file;
+    // The agent that had it may have moved it since.
+    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0 && !is_unlinked(file)) return file;
     if (clock_now() > end) throw std::runtime_error("another agent is using " + folder.string());
   }
 }
@@ -123,6 +122,21 @@ TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked,
     disk_ = std::make_unique<TableOnDisk>(file_.get(), mapping_.bytes(), state == State::kIdle);
   require(mapping_.bytes().first(1));
   if (Agent::table_owner(mapping_.bytes())) pinned_ = read_if_present(folder_ / kBackends);
+}
+
+bool TableFile::put_back_if_cleared() {
+  std::optional<Descriptor> moved =
+      !disk_ && is_unlinked(file_) ? move_to_memory(folder_, file_) : std::nullopt;
+  if (!moved) return false;
+  mapping_.cover(0, moved->get(), bytes().size());
+  file_ = std::move(*moved);
+  // The copy has holes for the pages that were reserved and never used.
+  for (size_t step = 0; step < reserved_.size(); ++step) {
+    if (!reserved_[step]) continue;
+    reserved_[step] = false;
+    reserve(bytes().subspan(step * kStepBytes, 1));
+  }
+  return true;
 }
 
 uint32_t TableFile::last_hold_id() const {

@@ -38,6 +38,9 @@ class TableFile {
   bool reserve(Bytes part);
   void require(Bytes part);
   void wipe();
+  // A table that has moved to /dev/shm gets a new file if somebody has removed it there. True if it has.
+  bool put_back_if_cleared();
+  const Descriptor& file() const { return file_; }
 
   // A table in memory is always saved. One on a disk is after save(), unless the disk is behind.
   void save();

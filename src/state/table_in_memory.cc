@@ -78,6 +78,11 @@ bool lies_in_memory(const Descriptor& file) {
   return fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
 }
 
+bool is_unlinked(const Descriptor& file) {
+  struct stat facts{};
+  return fstat(file.get(), &facts) == 0 && facts.st_nlink == 0;
+}
+
 // After a reboot the link leads nowhere, or to whatever another user has put there.
 Descriptor open_table_at(const fs::path& path) {
   const std::string failure = "cannot open " + path.string();
@@ -98,7 +103,10 @@ Descriptor open_table_at(const fs::path& path) {
 }
 
 std::optional<Descriptor> move_table_to_memory(const fs::path& path, const Descriptor& locked) {
-  if (lies_in_memory(locked) || geteuid() > kLastSystemUser || !shared_memory_is_the_machines())
+  std::error_code no_link;
+  const bool was_cleared = is_unlinked(locked) && names_a_moved_table(fs::read_symlink(path, no_link));
+  if ((lies_in_memory(locked) && !was_cleared) || geteuid() > kLastSystemUser ||
+      !shared_memory_is_the_machines())
     return std::nullopt;
   remove_abandoned_tables();
   try {

@@ -10,12 +10,14 @@
 namespace ff {
 
 bool lies_in_memory(const Descriptor& file);
+bool is_unlinked(const Descriptor& file);
 
 // Opens the table at `path`, or the one that it links to. It makes an empty one if there is neither.
 Descriptor open_table_at(const std::filesystem::path& path);
 
 // Returns the new file, locked. Nothing if the table is in memory already, or has to stay: a container's own
-// /dev/shm would not outlive the agent, and nor might a login user's file.
+// /dev/shm would not outlive the agent, and nor might a login user's file. A table that has been cleared out
+// of /dev/shm while it was open moves there again.
 std::optional<Descriptor> move_table_to_memory(const std::filesystem::path& path, const Descriptor& locked);
 
 }  // namespace ff

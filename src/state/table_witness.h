@@ -8,6 +8,7 @@
 
 #include "io/descriptor.h"
 #include "io/mapping.h"
+#include "state/table_in_memory.h"
 #include "state/table_owner.h"
 
 namespace ff {
@@ -25,6 +26,7 @@ class TableWitness {
   // When the file was last made or written by a system call, which no copy or restore can imitate. The
   // agent's own writes leave it alone.
   uint64_t changed_at() const;
+  bool is_removed() const { return is_unlinked(file_); }
   bool has_followed(Bytes table) const;
   bool has_seen_later_than(Bytes table) const;
   // Throws if an older table has been written over this one.

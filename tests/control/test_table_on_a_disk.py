@@ -149,3 +149,37 @@ def test_a_login_users_table_stays_on_the_disk(files: Fabric, table: Path) -> No
     eventually(lambda: files.status(AGENT))
     assert table.stat().st_uid == 1234
     assert not table.is_symlink()
+
+
+def own_files_in_memory(fabric: Fabric) -> set[Path]:
+    maps = Path(f"/proc/{fabric.processes[AGENT].pid}/maps").read_text()
+    return {Path(word) for word in maps.split() if word.startswith("/dev/shm/flowfabric-")}
+
+
+def test_an_agent_puts_back_what_is_cleared_out_of_dev_shm(files: Fabric, table: Path) -> None:
+    for path in own_files_in_memory(files):
+        path.unlink()
+    eventually(lambda: "has put them back" in files.log(AGENT))
+    eventually(lambda: all(path.exists() for path in own_files_in_memory(files)))
+    port = eventually(lambda: files.player_of("west"))
+    before = files.status(AGENT)
+    files.restart(AGENT)
+    assert_keeps(files, before, port)
+    assert read_header(table)[18:20] == bytes(2), "the table is in doubt"
+
+
+class TableLostError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TableLostError)
+@pytest.mark.usefixtures("table")
+def test_known_issue_a_table_outlives_a_clearing_of_dev_shm_between_two_agents(files: Fabric) -> None:
+    before = files.status(AGENT)["self"]["id"]
+    paths = own_files_in_memory(files)
+    files.kill(AGENT)
+    for path in paths:
+        path.unlink()
+    files.start(AGENT)
+    if eventually(lambda: files.status(AGENT))["self"]["id"] != before:
+        raise TableLostError
