@@ -176,12 +176,11 @@ TEST_F(ConfigTest, WarnsOfAnEtcdThatAsksForNoCertificate) {
               ElementsAre(HasSubstr("no client certificate")));
 }
 
-TEST_F(ConfigTest, WarnsOfAUdpServiceWithNoTimeOutWhichInitWrites) {
-  const std::string file = read_small_file(write_starter(folder / "new", {}).at(1));
-  EXPECT_THAT(warnings_about(parse(file)), testing::IsEmpty());
-  const std::string without = replaced(file, "udp_timeout_ms = 60000", "");
-  EXPECT_THAT(warnings_about(parse(without)), ElementsAre(HasSubstr("\"game\" has no udp_timeout_ms")));
-  EXPECT_THAT(warnings_about(parse(replaced(without, R"("tcp", "udp")", R"("tcp")"))), testing::IsEmpty());
+// A time-out lets a client that outstays it reach a second server.
+TEST_F(ConfigTest, InitWritesNoUdpTimeOutAndNoWarningAsksForOne) {
+  const Config config = parse(read_small_file(write_starter(folder / "new", {}).at(1)));
+  EXPECT_EQ(config.settings.services.at(0).udp_timeout, std::nullopt);
+  EXPECT_THAT(warnings_about(config), testing::IsEmpty());
 }
 
 TEST_F(ConfigTest, RefusesAServiceWithOneOfItsAgentsPorts) {

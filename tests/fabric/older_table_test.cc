@@ -275,6 +275,24 @@ TEST(OlderTable, TheLatestKeepsItsPlayersThroughALongAbsence) {
   EXPECT_EQ(fabric.holds(5) + fabric.holds(6), 60 - held) << "a second server";
 }
 
+// Its votes would not say which of the servers had each flow.
+TEST(OlderTable, TheLatestKeepsTheUdpFlowsOfSeveralServersThroughALongAbsence) {
+  for (const std::optional<Duration> timeout : {std::optional<Duration>{}, {60s}}) {
+    DoubtedTable host;
+    host.fabric.settings.services.front().udp_timeout = timeout;
+    host.open_flows(200ms);
+    const size_t held = host.fabric.holds(DoubtedTable::kHost);
+    host.fabric.frozen = {1, 2, 3, DoubtedTable::kHost};
+    host.fabric.run_for(40s);
+    host.fabric.frozen.clear();
+    host.restart();
+    host.fabric.agent(DoubtedTable::kHost)->set_backends({LocalBackend{}, LocalBackend{}});
+    host.fabric.run_for(3s);
+    host.open_flows(500ms);
+    EXPECT_EQ(host.fabric.agent(DoubtedTable::kHost)->status().counters[Counter::kDelivered], held);
+  }
+}
+
 // It has the last beat and the last hold's number, so no node can tell that it lacks flows.
 struct UnexposedTable : DoubtedTable {
   UnexposedTable() {
@@ -350,6 +368,8 @@ struct ReopenedTuples : DoubtedTable {
 
   explicit ReopenedTuples(const std::vector<uint32_t>& restarted, int copied_after_s = 0,
                           Twist twist = Twist::kNone) {
+    fabric.settings.services.front().udp_timeout = 1s;
+    fabric.agent(kHost)->services().set(fabric.settings.services, {});
     for (int second = 0; second < 2; ++second) play(1);
     fabric.agent(kHost)->set_fault("closed");
     is_port_closed = true;

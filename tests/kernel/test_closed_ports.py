@@ -4,17 +4,18 @@ import time
 from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
-from one_host import HOST, one_host_lab
+from one_host import HOST, SMALLEST_TOPOLOGY, one_host_lab
 
 PORT = 7550
 CONSOLES = 8  # Of each family.
-CLOSED_FOR_S = 30  # A hold ends after about 22 s, and so only once.
+CLOSED_FOR_S = 30  # With a time-out of 1 s, a hold ends after about 23 s, and so only once.
 TOLD_WITHIN_S = 10
 
 
 def test_their_flows_end_and_one_that_a_silent_socket_hears_does_not(tmp_path: Path) -> None:
     """Each flow that ends is opened again by its next datagram, and could then reach another host."""
-    with one_host_lab(tmp_path) as lab, lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server:
+    topology = SMALLEST_TOPOLOGY + "udp_timeout_ms = 1000\n"
+    with one_host_lab(tmp_path, topology) as lab, lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server:
         server.bind(("", PORT))
         heard = lab.connect(AF_INET, SOCK_DGRAM, port=PORT)
         heard.send(b"join")

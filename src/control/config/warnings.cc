@@ -37,13 +37,6 @@ std::vector<std::string> warnings_about(const Config& config) {
   } else if (config.etcd.cert_file.empty() && !std::ranges::all_of(urls, is_on_loopback)) {
     warnings.emplace_back("an etcd that asks for no client certificate lets anyone retire any host");
   }
-  for (const Service& service : config.settings.services) {
-    if (service.udp_timeout || std::ranges::count(service.protocols, Protocol::kUdp) == 0) continue;
-    warnings.push_back(fmt::format(
-        "service \"{}\" has no udp_timeout_ms, so after its host's death a UDP client that keeps its port is "
-        "refused for as long as it keeps trying",
-        service.name));
-  }
   for (const PortClash& clash : port_clashes(config)) warnings.push_back(clash.problem);
   return warnings;
 }

@@ -29,8 +29,9 @@ name = "game"
 addresses = {addresses}
 protocols = ["tcp", "udp"]
 ports = ["7777"]
-# A UDP client that has heard nothing for this long has given up its session. Raise it if yours wait longer.
-udp_timeout_ms = 60000
+# Set this only if every UDP client that has heard nothing for so long has given up its session. Without it, a
+# client that keeps its port is refused after its server has gone, until it pauses.
+# udp_timeout_ms = 60000
 
 # This node.
 [node]

@@ -26,15 +26,20 @@ class EndedFlows {
     }
   }
 
+  // Many clients ignore errors, so one that still sends to a closed port may be in its old session. Only the
+  // operator can say when that is over.
+  void end_if_given_up(Hold& hold) const {
+    if (!hold.is_at_closed_port()) return;
+    if (const std::optional<Duration> timeout = timeout_of(hold)) hold.end_if_given_up(*timeout);
+  }
+
   // In an older copy of the table, a hold that has run out, or may have had its time at a closed port, may be
   // of a tuple that has since opened at another server. It may neither deliver nor answer with errors, so it
   // goes. Its votes are kept, and lead its client back if the flow had not ended after all.
-  void drop_those_that_may_be_over(Time in_use_at) {
-    const Seconds now = to_seconds(node_.now());
-    const bool drops_all = may_any_be_over(in_use_at);
+  void drop_those_that_may_be_over(Time beaten_at) {
+    const Time in_use_at = std::max(beaten_at, last_renewal());
     for (Hold& hold : table_.records()) {
-      if (hold.id == HoldId::kNone || hold.flow.is_tcp()) continue;
-      if (!drops_all && !hold.ended(now) && !(hold.is_at_closed_port() && now > hold.udp_closes_at)) continue;
+      if (hold.id == HoldId::kNone || hold.flow.is_tcp() || !may_be_over(hold, in_use_at)) continue;
       table_.index_all();
       table_.erase(node_.hasher.key(hold.flow), hold);
     }
@@ -55,15 +60,27 @@ class EndedFlows {
   }
 
  private:
-  // Whether the table has UDP flows, and is so old that any of them may since have ended at a closed port.
+  // A session may have begun under an earlier and longer one.
+  std::optional<Duration> timeout_of(const Hold& hold) const {
+    const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, hold.flow);
+    if (!timeout || node_.services.timeouts_are_agreed()) return timeout;
+    return std::max(*timeout, node_.settings.service_change.former_udp_timeout);
+  }
+
   // An agent that hears no monitor still renews its flows' idle time, and that dates its table too.
-  bool may_any_be_over(Time in_use_at) const {
+  Time last_renewal() const {
     Seconds kept_until{};
     for (const Hold& hold : table_.records()) {
       if (hold.id != HoldId::kNone && !hold.flow.is_tcp()) kept_until = std::max(kept_until, hold.keep_until);
     }
-    const Time renewed_at = Time{kept_until} - kUdpIdle - 1s;
-    return kept_until != Seconds{} && node_.now() - std::max(in_use_at, renewed_at) >= kLinger;
+    return Time{kept_until} - kUdpIdle - 1s;
+  }
+
+  bool may_be_over(const Hold& hold, Time in_use_at) const {
+    if (hold.ended(to_seconds(node_.now()))) return true;
+    const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, hold.flow);
+    const Time closed_by = hold.is_at_closed_port() ? Time{hold.udp_closes_at} : Time::max();
+    return timeout && node_.now() >= std::min(closed_by, in_use_at + kLinger) + *timeout;
   }
 
   void tell(Hold& hold) {

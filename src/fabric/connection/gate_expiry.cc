@@ -101,6 +101,7 @@ void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
   ended_flows_.tell_if_owed(hold);
   tell_if_quiet(hold, now);
   count_unsent_error(hold, now);
+  ended_flows_.end_if_given_up(hold);
   keep_through_split(hold, now);
 }
 
@@ -148,8 +149,10 @@ void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
 
 void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
   closed_ports_.on_error(flow.service, node_.now());
+  if (hold == nullptr) return;
   // At once, since the client's next datagram would renew the hold.
-  if (hold != nullptr && hold->ended(to_seconds(node_.now()))) let_go_early(*hold);
+  ended_flows_.end_if_given_up(*hold);
+  if (hold->ended(to_seconds(node_.now()))) let_go_early(*hold);
 }
 
 void GateExpiry::let_go(Hold& hold) {

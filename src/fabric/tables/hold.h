@@ -83,7 +83,7 @@ struct Hold {
 
   union {
     Seconds attempt_until;
-    Seconds udp_closes_at;  // If its port stays closed until then.
+    Seconds udp_closes_at;  // The last datagram from before its port closed has come by then.
   };
   union {
     struct {  // TCP's.
@@ -132,6 +132,8 @@ struct Hold {
   bool on_no_socket(Seconds now);
   // The last datagram has been answered as by a closed port.
   void count_error(Seconds now);
+  // Ends a UDP flow whose port has stayed closed for longer than any client waits for an answer.
+  void end_if_given_up(Duration udp_timeout);
   // The kernel passed each end's last packet then.
   void on_unseen_packets(Seconds client, Seconds server);
 

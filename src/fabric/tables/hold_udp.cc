@@ -34,15 +34,20 @@ void Hold::follow_udp_server(const Packet& packet, Seconds now) {
   }
 }
 
-// A closed port is UDP's only close. If it stays closed for as long as a closed connection lingers, the flow
-// ends, however steadily the client sends. A few errors far apart may each be of a brief restart.
 void Hold::count_error(Seconds now) {
   if (std::exchange(state, State::kAtClosedPort) != State::kAtClosedPort) {
     udp_closes_at = now + kAfterLastPacket;
     udp.errors = 0;
   }
   udp.last_error_at = now;
-  if (++udp.errors >= kErrorsOfAClosedPort && now > udp_closes_at) keep_until = udp_closes_at;
+  ++udp.errors;
+}
+
+// A few errors far apart may each be of a brief restart.
+void Hold::end_if_given_up(Duration udp_timeout) {
+  if (is_at_closed_port() && udp.errors >= kErrorsOfAClosedPort && udp.last_error_at >= heard_at &&
+      udp.last_error_at > udp_closes_at + udp_timeout)
+    keep_until = udp_closes_at;
 }
 
 bool Hold::on_no_socket(Seconds now) {
