@@ -3,6 +3,7 @@
 
 #include "fabric/tables/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -143,6 +144,18 @@ TEST_P(AnOlderCopy, IsGivenUpHoweverLateItsMonitorAnswers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAWitness, AnOlderCopy, testing::Bool());
+
+TEST(KnownIssueOlderTable, IsGivenUpThoughEveryForwarderHasRestarted) {
+  DoubtedTable host;
+  const Owned older = host.save();
+  host.open_flows(200ms);
+  std::ranges::copy(older, host.fabric.table(DoubtedTable::kHost).begin());
+  host.fabric.restart_forwarders({1, 2, 3});
+  host.restart();
+  host.fabric.run_for(3s);
+  expect_known_issue("taken up",
+                     [&] { EXPECT_TRUE(host.fabric.agent(DoubtedTable::kHost)->finished()) << "taken up"; });
+}
 
 TEST(OlderTable, TheLatestIsKeptThoughItsHoldsNumbersWrapRound) {
   DoubtedTable host;

@@ -36,21 +36,26 @@ TEST(AnOrphanedHost, TellsALiveHomeOfItsServersIsns) {
   EXPECT_EQ(probed.size(), fabric.holds(kHost));
 }
 
-// The silent site may only be cut off, and still have its players.
-TEST(AnOrphanedHost, EndsIdleUdpFlowsButThoseThatCameThroughASilentSite) {
-  WiredFabric fabric;
-  const auto open_at = [&](uint32_t forwarder) {
-    for (uint16_t port = 1; port <= kFlows; ++port)
-      fabric.from_player(forwarder, udp_packet(flow_from(port + 100 * forwarder, Protocol::kUdp)));
-    fabric.run_for(200ms);
-    return fabric.holds(kHost);
-  };
-  const size_t through_its_own = open_at(kItsForwarder);
-  ASSERT_GT(through_its_own, 0);
-  ASSERT_GT(open_at(2), through_its_own);
-  fabric.frozen = {kItsForwarder};
-  fabric.run_for(330s);
-  EXPECT_EQ(fabric.holds(kHost), through_its_own);
+// The silent site may only be cut off, and the router may have taken any player there.
+TEST(AnOrphanedHost, EndsIdleUdpFlowsOnlyIfTheirServiceHasATimeOut) {
+  for (const std::optional<Duration> timeout : {std::optional<Duration>{}, {60s}}) {
+    WiredFabric fabric;
+    fabric.settings.services.front().udp_timeout = timeout;
+    fabric.agent(kHost)->services().set(fabric.settings.services, {});
+    const auto open_at = [&](uint32_t forwarder) {
+      for (uint16_t port = 1; port <= kFlows; ++port)
+        fabric.from_player(forwarder, udp_packet(flow_from(port + 100 * forwarder, Protocol::kUdp)));
+      fabric.run_for(200ms);
+      return fabric.holds(kHost);
+    };
+    const size_t through_its_own = open_at(kItsForwarder);
+    ASSERT_GT(through_its_own, 0);
+    const size_t all = open_at(2);
+    ASSERT_GT(all, through_its_own);
+    fabric.frozen = {kItsForwarder};
+    fabric.run_for(330s);
+    EXPECT_EQ(fabric.holds(kHost), timeout ? 0 : all);
+  }
 }
 
 }  // namespace

@@ -10,7 +10,13 @@ namespace {
 
 // Every flow's server is in site 0.
 struct LongSplit : Steered {
-  LongSplit() : Steered(punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kMixed)) {
+  static Plan plan_of(std::optional<Duration> udp_timeout) {
+    Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/1, 1s, Kind::kMixed);
+    plan.settings.services.front().udp_timeout = udp_timeout;
+    return plan;
+  }
+
+  explicit LongSplit(std::optional<Duration> udp_timeout = std::nullopt) : Steered(plan_of(udp_timeout)) {
     place_in(0);
     stay_at(3, {});
     connect();
@@ -88,9 +94,8 @@ TEST(KnownIssueLongSplits, ADarkSitesUdpFlowsEndAsIdle) {
   expect_known_issue("still held", [&] { EXPECT_EQ(stage.holds(), 0U) << "still held"; });
 }
 
-// Other flows must end while a site is dark, or they would fill the tables.
-TEST(LongSplits, ADarkSiteKeepsNoFlowThatHasLeftIt) {
-  LongSplit stage;
+TEST(LongSplits, ADarkSiteKeepsNoFlowOfAServiceWithATimeOut) {
+  LongSplit stage(60s);
   stage.darken(3);
   stage.stay_at(1, 3s);
   stage.players.close_all();
@@ -98,26 +103,30 @@ TEST(LongSplits, ADarkSiteKeepsNoFlowThatHasLeftIt) {
   EXPECT_EQ(stage.holds(), 0U);
 }
 
-// That is the twin of these, whose clients are sent to the isolated site.
-TEST(KnownIssueLongSplits, AUdpFlowOutlastsItsClientsMoveToAnIsolatedSite) {
+TEST(LongSplits, AUdpFlowOutlastsItsClientsMoveToAnIsolatedSite) {
   LongSplit stage;
   stage.stay_at(1, 3s);
   stage.set_split(3, true);
   stage.stay_at(3, kUdpIdle + 30s);
-  expect_known_issue("let go", [&] { EXPECT_EQ(stage.holds(), 48U) << "let go"; });
+  EXPECT_EQ(stage.holds(), 48U);
+  stage.players.close_all();
+  stage.set_split(3, false);
+  stage.run_for(kUdpIdle + 30s);
+  EXPECT_EQ(stage.holds(), 0U);
 }
 
-// Like NorDoesItFreeTheTuplesOfAHostThatHasRebooted. Had the site been dark, the tuples would be owed to new
-// flows.
-TEST(LongSplits, ARebootedHostsTuplesStayClosedAWhileThoughTheirClientsAreAtAnIsolatedSite) {
+TEST(LongSplits, ARebootedHostsTuplesStayClosedWhileTheirClientsAreAtAnIsolatedSite) {
   LongSplit stage;
   const auto votes = [&] { return stage.fleet.forwarders[1].forwarder()->status().votes; };
   for (Process* host : stage.hosts_of(0)) host->power_off();
   for (Process* host : stage.hosts_of(0)) host->power_on();
   stage.run_for(12s);
   stage.set_split(3, true);
-  stage.run_for(100s);
+  stage.run_for(kRetirementWait + 60s);
   EXPECT_EQ(votes(), 48U);
+  stage.set_split(3, false);
+  stage.run_for(kRetirementWait + 20s);
+  EXPECT_EQ(votes(), 0U);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // An agent's table is rolled back while every forwarder restarts, so no monitor has heard its last beat.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -63,6 +64,16 @@ TEST(ARolledBackTable, RefusesUdpFlowsUntilItsOwnHaveEndedIfTheLedgersAreLostToo
   EXPECT_EQ(stage.newcomers_refused(), 48U);
   stage.run_for(40s);
   EXPECT_EQ(stage.newcomers_refused(), 0U);
+}
+
+// That is the twin of this one, whose table is the latest.
+TEST(KnownIssueTablesWithNoWitness, RefuseNoUdpFlowThoughTheLedgersAreLost) {
+  RolledBack stage(/*with_ledgers=*/false, /*backends=*/1);
+  stage.host.copy_table();
+  stage.roll_back();
+  stage.expect_all_go_on();
+  const size_t refused = stage.newcomers_refused();
+  expect_known_issue("are refused", [&] { EXPECT_EQ(refused, 0U) << "are refused"; });
 }
 
 // Only the table knew which of the host's servers had each flow.

@@ -351,6 +351,12 @@ struct OldLedger : FixedPorts {
     host.power_on();
   }
 
+  // No tuple lapses while its client may be at a silent site.
+  void let_its_tuples_lapse() {
+    world.etcd.remove_forwarders(1);
+    run_for(180s);
+  }
+
   size_t served_after_its_return() {
     forwarder(1, 0).restart();
     darken(2);
@@ -363,7 +369,7 @@ struct OldLedger : FixedPorts {
 TEST(Ledgers, CloseNoTupleThatHadLapsed) {
   for (const bool is_kept : {false, true}) {
     OldLedger stage(is_kept);
-    stage.run_for(180s);
+    stage.let_its_tuples_lapse();
     EXPECT_EQ(stage.served_after_its_return(), stage.lost.size()) << is_kept;
   }
 }
@@ -382,7 +388,7 @@ TEST(Ledgers, ThatAreOldOpenNoTupleWhoseClientStillSends) {
 // The ledger does not show whether their clients have gone on sending, but the host has been forgotten.
 TEST(Ledgers, CloseNoTupleThatHadLapsedThoughTheOtherHomeRestartsToo) {
   OldLedger stage(/*is_kept=*/true);
-  stage.run_for(180s);
+  stage.let_its_tuples_lapse();
   stage.forwarder(0, 0).crash();
   stage.forwarder(0, 0).restart();
   EXPECT_EQ(stage.served_after_its_return(), stage.lost.size());

@@ -92,9 +92,12 @@ bool Auditor::may_go(const Flow& flow, NodeId host) {
 Time Auditor::tick() {
   if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures())
     busy_until_ = node_.now() + kAnswerDue;
-  // A short split is no worse than a lost packet.
-  if (node_.peers.has_quorum()) quorum_seen_at_ = node_.clocks.awake();
-  if (node_.clocks.awake() - quorum_seen_at_ >= kLinger) split_counts_until_ = node_.now() + kRetirementWait;
+  // A client may be sending at any silent site. But a short split is no worse than a lost packet.
+  const Peers& peers = node_.peers;
+  if (peers.has_quorum() && !peers.misses_a_site([&](SiteId site) { return peers.site_alive(site); }))
+    every_site_seen_at_ = node_.clocks.awake();
+  if (node_.clocks.awake() - every_site_seen_at_ >= kLinger)
+    split_counts_until_ = node_.now() + kRetirementWait;
   return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
 }
 

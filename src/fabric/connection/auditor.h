@@ -27,7 +27,7 @@ class Auditor {
   uint64_t sought_hosts() const { return sought_ | sought_last_lap_; }
 
   void serialize(Archive& archive) {
-    archive(retired_by_, heard_at_, sought_, sought_last_lap_, quorum_seen_at_, split_counts_until_);
+    archive(retired_by_, heard_at_, sought_, sought_last_lap_, every_site_seen_at_, split_counts_until_);
   }
 
  private:
@@ -55,7 +55,7 @@ class Auditor {
   uint64_t sought_ = 0;                             // In this lap of the audit.
   uint64_t sought_last_lap_ = 0;
   std::vector<Time> redated_at_{node_.settings.shards};  // On the awake clock.
-  Time quorum_seen_at_ = node_.clocks.awake();
+  Time every_site_seen_at_ = node_.clocks.awake();
   Time split_counts_until_{};  // Any client may have been sending on the other side.
 };
 

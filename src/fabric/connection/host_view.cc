@@ -6,6 +6,8 @@ void HostView::tick(bool fresh_view) {
   has_fresh_view_ = fresh_view;
   quorum_in_sight_ = fresh_view ? node_.peers.has_quorum() : far_sites_.are_a_quorum();
   if (quorum_in_sight_) quorum_seen_at_ = node_.clocks.awake();
+  every_site_in_sight_ = quorum_in_sight_ && sees_every_site();
+  if (every_site_in_sight_) every_site_seen_at_ = node_.clocks.awake();
   if (std::exchange(near_version_, node_.peers.version()) == node_.peers.version()) return;
   const std::shared_ptr<const Seating>& seating = node_.peers.membership()->sites[node_.self.site].seating;
   if (std::exchange(near_seating_, seating) == seating) return;
@@ -39,18 +41,18 @@ Peer* HostView::holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is
   return nullptr;
 }
 
-// For how long its client may have been sending beyond a cut. A site that is cut off looks like a dark one,
-// and keeps the clients that have no other route. Only the operator can say that it has none, or that they
-// give up.
+// A site that is cut off looks like a dark one, and the router may have left any client there.
+bool HostView::sees_every_site() const {
+  return !node_.peers.misses_a_site(
+      [&](SiteId site) { return has_fresh_view_ ? node_.peers.site_alive(site) : far_sites_.answers(site); });
+}
+
+// For how long its client may have been sending beyond a cut. Only the operator can say that a silent site
+// has no clients, or that they give up.
 std::optional<Duration> HostView::cut_off_for(const Hold& hold) const {
-  if (!quorum_in_sight_) return node_.clocks.awake() - quorum_seen_at_;
-  if (hold.via_site >= node_.settings.sites) return std::nullopt;
-  if (has_fresh_view_ ? node_.peers.site_alive(hold.via_site) : far_sites_.answers(hold.via_site))
-    return std::nullopt;
-  const Membership* membership = node_.peers.membership();
-  const bool is_retired = membership != nullptr && membership->sites[hold.via_site].forwarders->empty();
-  if (is_retired || udp_timeout_of(node_.settings.services, hold.flow)) return std::nullopt;
-  return has_fresh_view_ ? node_.peers.site_trouble(hold.via_site) : far_sites_.silence(hold.via_site);
+  if (every_site_in_sight_) return std::nullopt;
+  if (!udp_timeout_of(node_.settings.services, hold.flow)) return node_.clocks.awake() - every_site_seen_at_;
+  return quorum_in_sight_ ? std::nullopt : std::optional(node_.clocks.awake() - quorum_seen_at_);
 }
 
 }  // namespace ff

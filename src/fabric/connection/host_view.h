@@ -21,9 +21,10 @@ class HostView {
   Peer* spreader(ShardId shard) const;
   std::optional<Duration> cut_off_for(const Hold& hold) const;
 
-  void serialize(Archive& archive) { archive(quorum_seen_at_); }
+  void serialize(Archive& archive) { archive(quorum_seen_at_, every_site_seen_at_); }
 
  private:
+  bool sees_every_site() const;
   // In the first site from our own on that has such a one.
   Peer* holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is_fit) const;
 
@@ -35,7 +36,9 @@ class HostView {
   uint64_t near_version_ = 0;
   bool has_fresh_view_ = true;
   bool quorum_in_sight_ = false;
+  bool every_site_in_sight_ = false;
   Time quorum_seen_at_ = node_.clocks.awake();
+  Time every_site_seen_at_ = quorum_seen_at_;
 };
 
 }  // namespace ff
