@@ -203,8 +203,9 @@ void add(Session& session, NewBackend backend) {
     if (!config.admin) throw std::runtime_error("node.admin is not set");
     session.surveyor.admins().reload(reachable_admin(*config.admin, config.node.address));
   } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("{} is in {}, and serves once the agent reloads or starts; {}",
-                                         backend.name, config.path.string(), error.what()));
+    throw std::runtime_error(
+        fmt::format("{} is in {}, and serves once the agent reloads or starts with that file; {}",
+                    backend.name, config.path.string(), error.what()));
   }
   const std::string name =
       fmt::format("{}/{}/{}", config.sites[config.node.site], config.agent.name, backend.name);

@@ -45,6 +45,7 @@ Duration read_block_length(const std::string& text) {
 nlohmann::json block_row(const BlockRecord& block) {
   nlohmann::json row{{"prefix", block.network.to_string()}, {"service", nullptr}, {"until", nullptr}};
   if (!block.service.empty()) row["service"] = block.service;
+  if (!block.has_service) row["in_force"] = false;
   if (block.until) {
     row["until"] = absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(block.until->count()),
                                     absl::UTCTimeZone());
@@ -55,6 +56,7 @@ nlohmann::json block_row(const BlockRecord& block) {
 nlohmann::json block_in_words(const BlockRecord& block) {
   nlohmann::json row = block_row(block);
   if (block.service.empty()) row["service"] = "every service";
+  if (!block.has_service) row["service"] = block.service + " (removed, so not in force)";
   if (!block.until) row["until"] = "it is removed";
   return row;
 }
@@ -63,7 +65,7 @@ void add_to_block_list(Session& session, const BlockOptions& options) {
   BlockRecord block{read_network(session.options.target), options.service};
   if (options.length)
     block.until = std::chrono::ceil<std::chrono::seconds>(wall_clock() + read_block_length(*options.length));
-  add_block(session.operations, block);
+  block = add_block(session.operations, block);
   const nlohmann::json words = block_in_words(block);
   session.report(fmt::format("{} is blocked from {} until {}", cell_text(words["prefix"]),
                              cell_text(words["service"]), cell_text(words["until"])),

@@ -18,11 +18,13 @@ void apply_file(Session& session, double timeout_s) {
        {std::pair{"added", done.added}, {"changed", done.changed}, {"removed", done.removed}}) {
     if (!names.empty()) parts.push_back(fmt::format("{} {}", verb, fmt::join(names, ", ")));
   }
+  for (const auto& [from, to] : done.renamed) parts.push_back(fmt::format("renamed {} to {}", from, to));
   if (parts.empty()) parts.emplace_back("the fabric has these services already");
   if (!done.all_nodes_have_them) parts.emplace_back("some node has yet to read them from etcd");
   session.report(fmt::to_string(fmt::join(parts, "; ")), {{"added", done.added},
                                                           {"changed", done.changed},
                                                           {"removed", done.removed},
+                                                          {"renamed", done.renamed},
                                                           {"all_nodes", done.all_nodes_have_them}});
 }
 

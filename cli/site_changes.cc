@@ -56,10 +56,15 @@ void add_site(Session& session) {
     session.heed(against_changing_sites(survey));
     return session.operations.add_site(name, *survey.membership);
   });
-  const std::vector<std::string> names = session.operations.read_fabric().membership->site_record.names;
+  survey = session.surveyor.read(session.operations);
+  const std::vector<std::string> names = survey.membership->site_record.names;
+  const SurveyedSite& site = survey.sites[session.operations.site_named(name)];
+  const bool has_drains = site.draining || site.servers_draining ||
+                          std::ranges::any_of(site.forwarders, &SurveyedForwarder::draining);
+  if (has_drains) fmt::print(stderr, "Your own drains in {} stay until you undrain them.\n", name);
   if (session.options.wait) await_change(session, [&] { return unfinished_change(session, name); });
   session.report(fmt::format("{} is added. Its nodes' files need: sites = {}", name, names),
-                 {{"added", true}, {"sites", names}});
+                 {{"added", true}, {"draining", has_drains}, {"sites", names}});
 }
 
 void remove_site(Session& session) {
@@ -69,9 +74,9 @@ void remove_site(Session& session) {
   session.change(survey, [&] {
     if (!survey.membership->site_record.members.has(site)) return true;
     session.heed(against_removing_site(survey, site));
-    return session.operations.remove_site(site, *survey.membership);
+    return session.operations.remove_site(site, *survey.membership, premise_of_removing(survey, site));
   });
-  SiteRemoval removal(session.operations, session.surveyor, site);
+  SiteRemoval removal(session.operations, session.surveyor, site, session.options.force);
   SiteRemoval::Progress progress;
   await_change(session, [&] {
     progress = removal.advance();

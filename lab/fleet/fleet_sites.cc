@@ -54,7 +54,7 @@ void Fleet::remove_site(int site) {
   chores_->add("changing the sites", [this, site] {
     const auto remover = std::make_shared<Remover>(operator_config_, site);
     Operator& person = remover->operations;
-    if (!person.remove_site(static_cast<SiteId>(site), *person.read_fabric().membership))
+    if (!person.remove_site(static_cast<SiteId>(site), *person.read_fabric().membership, {}))
       throw std::runtime_error("the roll has just changed");
     const auto finish = [remover] {
       std::this_thread::sleep_for(kBetweenLooksAtARemoval);

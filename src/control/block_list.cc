@@ -16,28 +16,55 @@ struct StoredBlocks {
     const etcd::Outcome read = operations.read(
         etcd::Txn().read_under(keys.blocks()).read(keys.fence_of_blocks()).read(keys.services()));
     fence = read.find(keys.fence_of_blocks()).modified;
-    services = decode_fabric(read.find(keys.fabric())).services;
-    for (const Service& applied : decode_services(read.find(keys.services())).in_force.services)
-      services.push_back(applied.name);
+    services_at = read.find(keys.services()).modified;
+    services = services_in_force(decode_fabric(read.find(keys.fabric())), read.find(keys.services()));
     for (const etcd::Entry& entry : read.entries) {
       if (!entry.key.starts_with(keys.blocks())) continue;
-      const BlockRecord block = decode_block(entry);
+      const BlockRecord block = as_of_now(decode_block(entry));
       block.has_ended() ? ended.push_back(entry.key) : void(in_force.emplace(entry.key, block));
     }
   }
 
-  // False if the list has changed since it was read. The fence also stops a late copy of this request. Some
-  // of the blocks that have ended are erased as well.
+  // With its service's present name.
+  BlockRecord as_of_now(BlockRecord block) const {
+    if (block.service.empty()) return block;
+    const std::optional<ServiceId> id = find_named(services, block.service);
+    block.has_service = id && !services[*id].addresses.empty();
+    if (id) block.service = services[*id].name;
+    return block;
+  }
+
+  std::vector<std::string> keys_of(const BlockRecord& wanted, bool of_any_service = false) const {
+    std::vector<std::string> keys;
+    for (const auto& [key, block] : in_force) {
+      if (block.network == wanted.network && (of_any_service || block.service == wanted.service))
+        keys.push_back(key);
+    }
+    return keys;
+  }
+
+  std::vector<std::string> service_names() const {
+    std::vector<std::string> names;
+    for (const Service& service : services) {
+      if (!service.addresses.empty()) names.push_back(service.name);
+    }
+    return names;
+  }
+
+  // False if the list or the services have changed since they were read. The fence also stops a late copy of
+  // this request. Some of the blocks that have ended are erased as well.
   bool write(Operator& operations, etcd::Txn txn, std::vector<std::string> erased) const {
     erased.insert(erased.end(), ended.begin(), ended.end());
     erased.resize(std::min(erased.size(), kMostBlocksErased));
     for (const std::string& key : erased) txn.erase(key);
+    txn.if_modified_at(operations.keys().services(), services_at);
     const std::string key = operations.keys().fence_of_blocks();
     return operations.write(txn.if_modified_at(key, fence).put(key, encode_mark()), {});
   }
 
   EtcdRevision fence;
-  std::vector<std::string> services;
+  EtcdRevision services_at;
+  std::vector<Service> services;
   std::map<std::string, BlockRecord> in_force;  // By key.
   std::vector<std::string> ended;
 };
@@ -75,19 +102,22 @@ std::vector<BlockRecord> list_blocks(Operator& operations) {
   return blocks;
 }
 
-void add_block(Operator& operations, const BlockRecord& block) {
-  const std::string key =
-      fmt::format("{}{}/{}", operations.keys().blocks(), block.network.to_string(), block.service);
-  for (bool is_written = false; !is_written;) {
+BlockRecord add_block(Operator& operations, const BlockRecord& asked) {
+  for (;;) {
     StoredBlocks stored(operations);
-    if (!block.service.empty() && std::ranges::count(stored.services, block.service) == 0) {
-      throw InputError(fmt::format("no service is named {:?}; the services are {}", block.service,
-                                   fmt::join(stored.services, ", ")));
+    BlockRecord block = stored.as_of_now(asked);
+    if (!block.has_service) {
+      throw InputError(fmt::format("no service is named {:?}; the services are {}", asked.service,
+                                   fmt::join(stored.service_names(), ", ")));
     }
-    if (stored.in_force.size() >= kMaxBlocks && !stored.in_force.contains(key))
+    std::vector<std::string> replaced = stored.keys_of(block);
+    if (stored.in_force.size() >= kMaxBlocks && replaced.empty())
       throw Refused(fmt::format("the list has {} blocks; remove some, or block a wider network", kMaxBlocks));
+    const std::string key =
+        fmt::format("{}{}/{}", operations.keys().blocks(), block.network.to_string(), block.service);
     std::erase(stored.ended, key);
-    is_written = stored.write(operations, etcd::Txn().put(key, encode(block)), {});
+    std::erase(replaced, key);
+    if (stored.write(operations, etcd::Txn().put(key, encode(block)), replaced)) return block;
   }
 }
 
@@ -95,10 +125,8 @@ void remove_blocks(Operator& operations, const Prefix& network, const std::strin
   // A request that was sent twice may have succeeded unheard.
   for (bool has_tried = false;; has_tried = true) {
     const StoredBlocks stored(operations);
-    std::vector<std::string> keys;
-    for (const auto& [key, block] : stored.in_force) {
-      if (block.network == network && (service.empty() || block.service == service)) keys.push_back(key);
-    }
+    const std::vector<std::string> keys =
+        stored.keys_of(stored.as_of_now({network, service}), service.empty());
     if (keys.empty() && !has_tried)
       throw InputError(fmt::format("{} has no such block; see `flowfabric block list`", network.to_string()));
     if (keys.empty() || stored.write(operations, {}, keys)) return;

@@ -13,6 +13,7 @@ struct BlockRecord {
   Prefix network;
   std::string service{};                        // Empty for all.
   std::optional<std::chrono::seconds> until{};  // On the wall clock, so that it ends while etcd is down too.
+  bool has_service = true;  // Or that is removed, and the block waits for its return. It is not stored.
 
   bool has_ended() const;
   Block on_own_clock() const;
@@ -24,8 +25,8 @@ BlockRecord decode_block(const etcd::Entry& entry);
 
 // These block, and throw if etcd does not answer or the change cannot be made.
 std::vector<BlockRecord> list_blocks(Operator& operations);
-// It replaces a block of the same network and service.
-void add_block(Operator& operations, const BlockRecord& block);
+// It replaces a block of the same network and service. Returns it with the service's present name.
+BlockRecord add_block(Operator& operations, const BlockRecord& asked);
 // With no `service`, every block of just that network.
 void remove_blocks(Operator& operations, const Prefix& network, const std::string& service);
 

@@ -73,7 +73,7 @@ bool Claimant::are_all_unseen() const { return std::ranges::all_of(processes, is
 
 // Processes share a claim only under an owner's name. A server may release its claim without naming itself.
 bool ClaimRequest::speaks_for(const Claimant& holder) const {
-  if (claimant.backend != holder.backend || claimant.owner != holder.owner) return false;
+  if (!is_for(holder.backend) || claimant.owner != holder.owner) return false;
   // A process's release may come after its claim has ended, and another has been made.
   if (release && !claimant.processes.empty() && holder.processes.empty()) return false;
   return !claimant.owner.empty() || (release && claimant.processes.empty()) || others_of(holder).empty();
@@ -117,8 +117,16 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   read_process(query, read);
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");
+  // Its claim has ended with the port.
+  if (read.release && !is_any && std::ranges::none_of(config.settings.services, [&](const Service& service) {
+        return std::ranges::any_of(service.ports, [&](PortRange one) {
+          return one.first <= range->last && range->first <= one.last;
+        });
+      }))
+    return read;
   const auto fits = [&](const BackendConfig& backend) {
-    return (query["backend"].empty() || backend.name == query["backend"]) &&
+    return backend.has_service &&
+           (query["backend"].empty() ? !backend.is_superseded : backend.name == query["backend"]) &&
            (is_any ? config.settings.services[backend.service].placement == Placement::kClaimed
                    : has_port(config.settings.services[backend.service], range->first));
   };
@@ -130,6 +138,11 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   require(fitting == 1, "several backends of this host serve that port; name one");
   const auto backend = std::ranges::find_if(config.backends, fits);
   read.claimant.backend = static_cast<uint16_t>(backend - config.backends.begin());
+  for (uint16_t position = 0; const BackendConfig& other : config.backends) {
+    if (other.is_superseded && !backend->is_superseded && other.service == backend->service)
+      read.predecessors.insert(position);
+    ++position;
+  }
   if (is_any) read.any_port_of = backend->service;
   for (uint32_t port = range->first; !is_any && port <= range->last; ++port) {
     require(has_port(config.settings.services[backend->service], port),

@@ -39,7 +39,11 @@ struct ClaimRequest {
   uint32_t ttl_s = 0;                      // 0: for as long as the host lives.
   Targets targets{};                       // Of the first port.
   std::optional<ServiceId> any_port_of{};  // The book finds the port.
+  std::set<uint16_t> predecessors{};       // The backends whose place the claimant's has taken.
 
+  bool is_for(uint16_t backend) const {
+    return backend == claimant.backend || predecessors.contains(backend);
+  }
   // The ports of a range lead to consecutive ones. Nothing if the request names no target.
   Targets targets_of(ServicePort port) const;
   // Whether it may renew or release the claim of `holder`.

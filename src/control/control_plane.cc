@@ -10,6 +10,7 @@
 #include "control/health_check.h"
 #include "control/kubernetes/pod_claims.h"
 #include "control/registry/registry.h"
+#include "control/services/local_backends.h"
 #include "fabric/base/timing.h"
 
 namespace ff {
@@ -167,6 +168,16 @@ struct ControlPlane::Parts {
         [this, record] { set_config(std::make_shared<Config>(with_services(*decided.config, *record))); });
   }
 
+  OperatorsWord operators_word() const {
+    const Registry::View seen = registry.view();
+    OperatorsWord word;
+    if (seen.membership) word.panels = seen.membership->site_record.terms;
+    for (const auto& [backend, setting] : seen.overrides) {
+      if (setting.draining) word.drained_backends.insert(backend);
+    }
+    return word;
+  }
+
   std::string reload() {
     try {
       const std::shared_ptr<const Config> before = decided.config;
@@ -175,7 +186,7 @@ struct ControlPlane::Parts {
           read_config(before->path, change.is_applied ? ServiceNames::kAny : ServiceNames::kOfTheFile);
       auto next = std::make_shared<Config>(thread_config(
           with_services(listed, before->settings.services, change), before->thread, before->threads));
-      check_reload(*before, *next);
+      check_reload(*before, *next, operators_word());
       require_known_services(*next, before->backends.size());
       next->follows_pods = before->follows_pods;
       set_config(next);
@@ -363,15 +374,9 @@ void ControlPlane::update(Agent& agent, Time now) {
                           .failing = failing,
                           .has_only_failed = parts_->applied->only_failed.contains(backends.size())});
     }
-    for (const auto& [backend, ports] : parts_->claimed().all) {
-      if (backend < backends.size()) backends[backend].claimed_ports = ports;
-    }
+    parts_->targets = add_servers(backends, config(), parts_->claimed());
     agent.set_backends(std::move(backends));
     parts_->end_flows_of_ended_claims(agent);
-    NamedTargets& named = parts_->targets.emplace(NamedTargets{{}, parts_->claimed().targets});
-    for (const BackendConfig& backend : config().backends) {
-      if (!backend.targets.empty()) named.of_backends[backend.service] = backend.targets;
-    }
   }
   note_claims_read(agent);
   agent.set_recorded_addresses(parts_->view.recorded_addresses);

@@ -34,6 +34,7 @@ struct BackendRecord {
   ServiceId service = 0;
   uint32_t weight = 100;
   bool draining = false;
+  bool is_former = false;  // Its service has gone, or a newer backend has its place. No weight counts then.
 };
 
 struct HostRecord {
@@ -42,6 +43,7 @@ struct HostRecord {
   std::vector<BackendRecord> backends;
   uint64_t nonce = 0;  // Tells two registrations with one id apart. 0 if no etcd gave the id.
   Lease lease{};
+  SiteSet exit_sites{};  // Empty if its replies leave directly.
 };
 
 // Only a voter's holder grants. An empty seat counts toward the panel's size, and one outside does not.

@@ -25,6 +25,25 @@ bool has_port(const Service& service, uint16_t port) {
                              [&](PortRange range) { return range.first <= port && port <= range.last; });
 }
 
+bool overlap(const Service& a, const Service& b) {
+  const auto meet = [](const auto& left, const auto& right, auto same) {
+    return std::ranges::find_first_of(left, right, same) != left.end();
+  };
+  return meet(a.protocols, b.protocols, std::equal_to()) && meet(a.addresses, b.addresses, std::equal_to()) &&
+         meet(a.ports, b.ports,
+              [](PortRange x, PortRange y) { return x.first <= y.last && y.first <= x.last; });
+}
+
+std::optional<ServiceId> find_named(const std::vector<Service>& services, const std::string& name) {
+  std::optional<ServiceId> removed;
+  for (size_t id = 0; id < services.size(); ++id) {
+    if (services[id].name != name && !contains(services[id].former_names, name)) continue;
+    if (!services[id].addresses.empty()) return static_cast<ServiceId>(id);
+    if (!removed) removed = static_cast<ServiceId>(id);
+  }
+  return removed;
+}
+
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow) {
   for (size_t id = 0; id < services.size(); ++id) {
     if (serves(services[id], flow)) return static_cast<ServiceId>(id);

@@ -55,11 +55,17 @@ struct Service {
   // chance. It is off since the servers must put their ids into their clients' packets. Set it for players on
   // phones: see journal/server-ids.md.
   IdPlace id_place{};
+  // Oldest first. Backends, blocks and pods that name one of them mean this service.
+  std::vector<std::string> former_names{};
 
   bool operator==(const Service&) const = default;
 };
 
 bool has_port(const Service& service, uint16_t port);
+// They have an address, a protocol and a port in common.
+bool overlap(const Service& a, const Service& b);
+// By its name or a former one. A service in force goes before one that was removed.
+std::optional<ServiceId> find_named(const std::vector<Service>& services, const std::string& name);
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow);
 std::optional<Duration> udp_timeout_of(const std::vector<Service>& services, const Flow& flow);
 // Some service has UDP and no `udp_timeout`, so its flows may outlast their host for any time.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "membership/service_harms.h"
+
 namespace ff {
 namespace {
 
@@ -29,12 +31,14 @@ Service without(Service service, const Service& other) {
 
 }  // namespace
 
-bool keeps_everything(const std::vector<Service>& before, const std::vector<Service>& after) {
-  for (size_t id = 0; id < before.size(); ++id) {
-    const Service lost = id < after.size() ? without(before[id], after[id]) : before[id];
-    if (!lost.addresses.empty() || !lost.protocols.empty() || !lost.ports.empty()) return false;
-  }
-  return true;
+bool closes_claims_on(const std::vector<Service>& services, const ServiceChange& change, ServicePort port) {
+  return change.step == ProposalStep::kClosing && !change.proposed.empty() &&
+         ServiceHarms(services, change.proposed).to_claim(port);
+}
+
+bool covers(const Service& next, const Service& service) {
+  const Service lost = without(service, next);
+  return lost.addresses.empty() && lost.protocols.empty() && lost.ports.empty();
 }
 
 std::vector<Service> widened(std::vector<Service> services, const std::vector<Service>& proposed) {

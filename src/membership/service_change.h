@@ -4,13 +4,14 @@
 // them.
 #pragma once
 
+#include "membership/claims.h"
 #include "membership/service.h"
 
 namespace ff {
 
 enum class ProposalStep : uint8_t {
-  kAsking,   // A host objects if it has a connection that the proposal would end.
-  kClosing,  // None has. Each now refuses such connections, and looks again.
+  kAsking,   // A host objects if it has a connection or a claim that the proposal would harm.
+  kClosing,  // None has. Each now refuses new ones of that kind, and looks again.
   kForcing,  // The operator has agreed to end them.
 };
 
@@ -25,8 +26,11 @@ struct ServiceChange {
   Duration former_udp_timeout{};
 };
 
-// Whether each service has all the addresses, protocols and ports that it had before.
-bool keeps_everything(const std::vector<Service>& before, const std::vector<Service>& after);
+// A claim that was granted now would be harmed by a proposal to which the hosts are giving their last word.
+bool closes_claims_on(const std::vector<Service>& services, const ServiceChange& change, ServicePort port);
+
+// Whether `next` has all the addresses, protocols and ports of `service`.
+bool covers(const Service& next, const Service& service);
 
 // Each service with what it has in either list, for a machine's network, which must be ready for both.
 std::vector<Service> widened(std::vector<Service> services, const std::vector<Service>& proposed);

@@ -2,6 +2,8 @@
 #include <future>
 
 #include "control/services/apply.h"
+#include "control/services/local_backends.h"
+#include "fabric/placement/backends.h"
 #include "tests/control/registry_fixture.h"
 
 namespace ff::test {
@@ -23,6 +25,13 @@ ServiceList services_named(const std::vector<std::string>& names) {
   return read_service_file(text, "services.toml");
 }
 
+std::vector<Service> removed(const std::vector<std::string>& names) {
+  std::vector<Service> services;
+  services.reserve(names.size());
+  for (const std::string& name : names) services.push_back({.name = name});
+  return services;
+}
+
 std::vector<std::string> names_in(const ServiceList& list) {
   std::vector<std::string> names;
   for (const Service& one : list.services) names.push_back(one.addresses.empty() ? "-" + one.name : one.name);
@@ -39,6 +48,17 @@ TEST(ServiceFile, SurvivesEtcdWithEveryKey) {
       decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}});
   EXPECT_EQ(read.in_force.services, list.services);
   EXPECT_EQ(read_service_file("[[service]]\n" + read.in_force.tables.at(0), "shown").services, list.services);
+}
+
+TEST(ServiceFile, SurvivesEtcdWithAnyCharacterInItsGoodbye) {
+  for (int code = 0; code < 256; ++code) {
+    const ServiceList list = read_service_file(
+        service_table("game", 7, fmt::format("udp_goodbye = \"bye\\u{:04x}\"", code)), "file");
+    EXPECT_EQ(
+        decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}}).in_force.services,
+        list.services)
+        << code;
+  }
 }
 
 TEST(ServiceFile, MayHaveNoUnknownKeyThoughTheRecordMay) {
@@ -69,16 +89,33 @@ TEST(ServiceFile, SaysWhereDatagramsNameTheirServer) {
 }
 
 TEST(ServiceNumbers, StayWithTheirNames) {
-  EXPECT_THAT(names_in(numbered(services_named({"d", "c", "a"}), {"a", "b", "c"}, 0)),
+  EXPECT_THAT(names_in(numbered(services_named({"d", "c", "a"}), removed({"a", "b", "c"}), 0)),
               ElementsAre("a", "-b", "c", "d"));
+}
+
+TEST(ServiceNumbers, StayThroughARename) {
+  ServiceList list = services_named({"game", "chat"});
+  for (const char* name : {"arena", "cup", "game"}) {
+    list = numbered(services_named({name, "chat"}), list.services, 0);
+    EXPECT_THAT(names_in(list), ElementsAre(name, "chat"));
+    EXPECT_EQ(find_named(list.services, "arena"), 0);
+  }
+  EXPECT_THAT(list.services[0].former_names, ElementsAre("arena", "cup"));
+  EXPECT_EQ(
+      decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}}).in_force.services,
+      list.services);
+  ServiceList merged = services_named({"both"});
+  merged.services[0].ports = {{1, 2}};
+  EXPECT_THAT(names_in(numbered(merged, list.services, 0)), ElementsAre("-game", "-chat", "both"));
 }
 
 TEST(ServiceNumbers, AreGivenAgainOnlyWhenNoneIsLeftAndNothingUsesThem) {
   std::vector<std::string> all;
   for (size_t id = 0; id < kMaxServices; ++id) all.push_back(fmt::format("s{}", id));
-  const std::vector<std::string> next = names_in(numbered(services_named({"x", "y", "s0"}), all, 0b0110));
+  const std::vector<std::string> next =
+      names_in(numbered(services_named({"x", "y", "s0"}), removed(all), 0b0110));
   EXPECT_THAT(std::vector(next.begin(), next.begin() + 6), ElementsAre("s0", "-s1", "-s2", "x", "y", "-s5"));
-  EXPECT_THROW(numbered(services_named({"x", "s0"}), all, ~uint64_t{1}), Refused);
+  EXPECT_THROW(numbered(services_named({"x", "s0"}), removed(all), ~uint64_t{1}), Refused);
 }
 
 class AppliedServicesTest : public WithEtcd {
@@ -132,6 +169,39 @@ TEST_F(AppliedServicesTest, ABackendFindsItsServiceByNameWithOrWithoutEtcd) {
   cluster.crash(0);
   EXPECT_EQ(load().backends.at(0).service, 2);
   EXPECT_EQ(load().settings.service_change.version, EtcdRevision::kNone);
+}
+
+TEST(BackendsOfServices, OneWhoseServiceHasGoneLeavesTheLastNumberAlone) {
+  Config config{
+      .backends = {{.name = "old", .service_name = "closed"}, {.name = "new", .service_name = "s63"}}};
+  config.backends[0].targets = {Endpoint::parse("172.17.0.2:7000").value()};
+  std::vector<std::string> all;
+  for (size_t id = 0; id < kMaxServices; ++id) all.push_back(fmt::format("s{}", id));
+  config = with_services(config, ServiceRecord{.in_force = services_named(all)});
+  std::vector<LocalBackend> local{{.service = kLastService}, {.service = kLastService, .accepting = false}};
+  EXPECT_THAT(add_servers(local, config, {}).of_backends, testing::IsEmpty());
+  Backends backends;
+  backends.set(local, Time{});
+  EXPECT_EQ(backends.pick(kLastService, 64, 0), 1);
+  EXPECT_EQ(backends.of_rank(kLastService, 0), 1);
+  EXPECT_EQ(overridden(backend_records(config.backends), {{"old", {.weight = 5}}}).at(0).weight, 0);
+}
+
+TEST(BackendsOfServices, OneOfTheNewNameTakesNoPlayersFromAnotherTarget) {
+  const Scratch folder;
+  const ServiceRecord renamed{.in_force =
+                                  numbered(services_named({"arena"}), services_named({"game"}).services, 0)};
+  Config running =
+      with_services(parse_config(agent_file({"http://127.0.0.1:1"}), folder / "node.toml"), renamed);
+  running.backends[0].targets = {Endpoint::parse("172.17.0.2:7000").value()};
+  Config next = running;
+  next.backends.push_back({.name = "new", .targets = running.backends[0].targets, .service_name = "arena"});
+  next = with_services(next, renamed);
+  EXPECT_TRUE(next.backends[0].is_superseded);
+  EXPECT_NO_THROW(check_reload(running, next));
+  ++next.backends.back().targets[0].port;
+  EXPECT_THAT([&] { check_reload(running, next); }, ThrowsMessage<InputError>(HasSubstr("drain it")));
+  EXPECT_NO_THROW(check_reload(running, next, {.drained_backends = {"b0"}}));
 }
 
 TEST(KeptServices, AreNotGivenUpForOlderOnes) {

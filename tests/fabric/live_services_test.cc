@@ -6,7 +6,18 @@
 namespace ff {
 namespace {
 
-class LiveServicesTest : public testing::Test {
+struct FieldChange {
+  const char* name;
+  void (*edit)(Service& game, Service& chat);
+  bool harms_udp = false;
+  bool harms_tcp = false;
+  bool harms_claim = false;
+  bool has_target = true;
+};
+
+std::ostream& operator<<(std::ostream& out, const FieldChange& change) { return out << change.name; }
+
+class LiveServicesTest : public testing::TestWithParam<FieldChange> {
  protected:
   using Nodes = std::vector<uint32_t>;
   static constexpr uint16_t kNewPort = 150;
@@ -167,6 +178,87 @@ TEST_F(LiveServicesTest, AForcedRemovalEndsOnlyItsOwnConnections) {
   EXPECT_FALSE(delivers(1, flows[1]));
   EXPECT_TRUE(delivers(1, flows[3]));
 }
+
+void move_port(Service& game, Service& chat) {
+  chat.protocols = game.protocols;
+  chat.ports = {{7, 7}};
+  game.ports = {{8, 100}};
+}
+
+class EachFieldOfAService : public LiveServicesTest {
+ protected:
+  EachFieldOfAService() { GetParam().edit(next_[0], next_[1]); }
+
+  void serve(const std::vector<uint16_t>& claimed) {
+    LocalBackend backend{.claimed_ports = claimed};
+    if (GetParam().has_target) backend.targets = {{IpAddress::v4(1), 1}};
+    for (const uint32_t id : {4, 5, 6}) fabric_.agent(id)->set_backends({backend, {.service = 1}});
+  }
+
+  std::vector<Service> next_ = first_;
+  const Flow tcp_ = to_port(7, Protocol::kTcp);
+  const Flow udp_ = to_port(7, Protocol::kUdp);
+};
+
+TEST_P(EachFieldOfAService, HarmsNoFlowUnlessAHostHasObjected) {
+  serve({});
+  ASSERT_TRUE(opens(tcp_) && opens(udp_));
+  propose(kEveryNode, next_);
+  EXPECT_EQ(of(1).all_are_ready(), !GetParam().harms_udp);
+  propose(kEveryNode, next_, ProposalStep::kClosing);
+  Flow newcomer = udp_;
+  ++newcomer.client.port;
+  EXPECT_EQ(opens(newcomer), !GetParam().harms_udp);
+  propose(kEveryNode, next_, ProposalStep::kForcing);
+  ASSERT_TRUE(delivers(1, tcp_) && delivers(1, udp_));
+  for (const uint32_t id : kEveryNode) of(id).set(next_, {EtcdRevision{20}, true});
+  EXPECT_EQ(delivers(1, udp_), !GetParam().harms_udp);
+  fabric_.run_for(3s);
+  EXPECT_EQ(was_ended(udp_), GetParam().harms_udp);
+  EXPECT_EQ(was_ended(tcp_), GetParam().harms_tcp);
+}
+
+TEST_P(EachFieldOfAService, HarmsNoClaimUnlessItsHostHasObjected) {
+  serve({7});
+  propose(kEveryNode, next_);
+  EXPECT_EQ(of(1).all_are_ready(), !GetParam().harms_claim);
+  EXPECT_EQ(closes_claims_on(first_, {.proposed = next_, .step = ProposalStep::kClosing}, {0, 7}),
+            GetParam().harms_claim);
+}
+
+TEST_P(EachFieldOfAService, LiftsNoBlockUnlessTheCommandHasObjected) {
+  serve({});
+  ASSERT_TRUE(opens(tcp_));
+  const Blocks blocks{{Prefix::everything(true), "game"}};
+  auto membership = std::make_shared<Membership>(*fabric_.membership());
+  membership->blocks = std::make_shared<Blocks>(blocks);
+  for (const uint32_t id : {4, 5, 6}) fabric_.agent(id)->on_membership(membership, fabric_.now);
+  apply(kEveryNode, next_);
+  fabric_.run_for(3s);
+  EXPECT_EQ(!was_ended(tcp_) && delivers(1, tcp_),
+            ServiceHarms(first_, next_).to_block(blocks[0], blocks).has_value());
+}
+
+constexpr std::array kFieldChanges = std::to_array<FieldChange>({
+    {"Name", [](Service& game, Service&) { game.former_names = {std::exchange(game.name, "arena")}; }},
+    {"UnusedAddress", [](Service& game, Service&) { game.addresses.pop_back(); }},
+    {"Address", [](Service& game, Service&) { game.addresses = {game.addresses[1]}; }, true, true},
+    {"Protocol", [](Service& game, Service&) { game.protocols = {Protocol::kTcp}; }, true},
+    {"UnusedPort", [](Service& game, Service&) { game.ports = {{1, 99}}; }},
+    {"Port", [](Service& game, Service&) { game.ports = {{8, 100}}; }, true, true, true},
+    {"MovedPort", move_port, true, false, true},
+    {"MovedPortWithNoTarget", move_port, false, false, true, false},
+    {"Goodbye", [](Service& game, Service&) { game.udp_goodbye = {1}; }},
+    {"Timeout", [](Service& game, Service&) { game.udp_timeout = 10s; }},
+    {"Placement", [](Service& game, Service&) { game.placement = Placement::kClaimed; }},
+    {"Affinity", [](Service& game, Service&) { game.affinity = Affinity::kAddress; }},
+    {"Limits", [](Service& game, Service&) { game.limits.flows_per_address = 1; }},
+    {"WholeId", [](Service& game, Service&) { game.id_place = {0, 8}; }},
+    {"ShortId", [](Service& game, Service&) { game.id_place = {0, 4}; }, true},
+});
+
+INSTANTIATE_TEST_SUITE_P(Changed, EachFieldOfAService, testing::ValuesIn(kFieldChanges),
+                         testing::PrintToStringParamName());
 
 TEST_F(LiveServicesTest, ACopyThatMayBeOutOfDateEndsNothing) {
   const Flow flow = to_port(7, Protocol::kTcp);

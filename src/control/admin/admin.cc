@@ -30,12 +30,12 @@ AdminResponse ready_response(const json& status) {
 }
 
 AdminResponse server_id_response(const json& status, const std::string& name) {
-  std::vector<json> ids;
+  std::set<std::string> ids;  // After a rename, two backends may stand for one server.
   for (const json& backend : status["backends"]) {
     if (backend.contains("server_id") && (name.empty() || backend["name"] == name))
-      ids.push_back(backend["server_id"]);
+      ids.insert(backend["server_id"].get<std::string>());
   }
-  if (ids.size() == 1) return json_response({{"id", ids.front()}});
+  if (ids.size() == 1) return json_response({{"id", *ids.begin()}});
   return {400, ids.empty() ? "no such backend of this host has an id; see its service's affinity\n"
                            : "several backends of this host have ids; name one with ?backend=NAME\n"};
 }
@@ -45,12 +45,26 @@ AdminResponse server_id_response(const json& status, const std::string& name) {
 Admin::Admin(Background& background, const Config& config, const Endpoint& address,
              std::function<void()> wake, std::function<std::string()> reload, AdminServer::Handler claims)
     : background_(background),
+      path_(config.path),
       wake_(std::move(wake)),
       reload_(std::move(reload)),
       claims_(std::move(claims)),
       timer_(background.io()),
       server_(background, address, config, std::bind_front(&Admin::route, this)) {
   look_for_events();
+}
+
+void Admin::serve_reload(const AdminRequest& request, const AdminServer::Reply& reply) {
+  std::string refusal;
+  try {
+    const auto meant = request.query.find("digest");
+    refusal = meant == request.query.end() || meant->second == digest_of_file(path_)
+                  ? reload_()
+                  : "the node's file is " + path_.string() + ", which differs from the one given";
+  } catch (const InputError& error) {
+    refusal = error.what();
+  }
+  reply(refusal.empty() ? json_response({{"reloaded", true}}) : AdminResponse{409, refusal + "\n"});
 }
 
 void Admin::look_for_events() {
@@ -152,8 +166,7 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   } else if ((request.is_about_claims() || request.path == "/claims") && claims_) {
     claims_(request, std::move(reply));
   } else if (request.path == "/reload" && request.post) {
-    const std::string refusal = reload_();
-    reply(refusal.empty() ? json_response({{"reloaded", true}}) : AdminResponse{409, refusal + "\n"});
+    serve_reload(request, reply);
   } else {
     reply({404,
            "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload; an "

@@ -41,9 +41,11 @@ class Admin {
   void serve_flow(const AdminRequest& request, AdminServer::Reply reply);
   void serve_endings(const AdminRequest& request, AdminServer::Reply reply);
   void serve_busiest(AdminServer::Reply reply);
+  void serve_reload(const AdminRequest& request, const AdminServer::Reply& reply);
   void look_for_events();
 
   Background& background_;
+  const std::filesystem::path path_;
   std::function<void()> wake_;
   std::function<std::string()> reload_;
   AdminServer::Handler claims_;  // Only an agent has one.

@@ -221,15 +221,18 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
   for (const BackendRecord& backend :
        overridden(backend_records(config.backends), control.registry.overrides)) {
     const size_t i = backends.size();
+    const BackendConfig& own = config.backends[i];
+    const Service& service = config.settings.services[backend.service];
     backends.push_back({{"name", backend.name},
-                        {"service", config.backends[i].service_name},
+                        {"service", own.has_service ? service.name : own.service_name},
                         {"weight", backend.weight},
                         {"draining", backend.draining},
                         {"healthy", control.healthy[i]},
                         {"claims", control.claimed.contains(i) ? control.claimed.at(i).size() : 0},
                         {"holds", i < status.holds_by_backend.size() ? status.holds_by_backend[i] : 0}});
-    const IdPlace place = config.settings.services[backend.service].id_place;
-    if (const auto id = server_id(config.settings, place, status.self.id, ranks[backend.service]++))
+    const IdPlace place = own.has_service ? service.id_place : IdPlace{};
+    const size_t rank = has_own_server(config, own) ? ranks[backend.service]++ : 0;
+    if (const auto id = server_id(config.settings, place, status.self.id, rank))
       backends.back()["server_id"] = fmt::format("{:0{}x}", *id, 2 * place.length);
     all_draining &= backend.draining;
   }

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -94,7 +95,10 @@ struct BackendConfig {
   std::string service_name{};
   // Or that service is removed, or not yet applied, and the backend takes nobody.
   bool has_service = true;
+  // It has a former name of its service, and another of the host's backends has a newer one.
+  bool is_superseded = false;
 
+  bool is_former() const { return !has_service || is_superseded; }
   bool operator==(const BackendConfig&) const = default;
 };
 
@@ -154,7 +158,9 @@ Config parse_config(std::string_view text, const std::filesystem::path& path,
 Service read_service(const TomlValue& table, std::set<std::string>& names);
 std::vector<Service> read_services(const TomlValue& tables);
 
-void find_service_of(BackendConfig& backend, const std::vector<Service>& services);
+void find_services_of(std::span<BackendConfig> backends, const std::vector<Service>& services);
+// Whether it stands for a server of its service. Behind a TUN device, a superseded one's is its successor's.
+bool has_own_server(const Config& config, const BackendConfig& backend);
 
 // A service has one of the agent's ports.
 struct PortClash {
@@ -174,8 +180,15 @@ bool is_open_to_the_network(const std::string& etcd_url);
 // For one of a process's forwarders: the number, and the ports of fabric and admin, are `thread` higher.
 Config thread_config(Config config, uint16_t thread, uint16_t threads);
 
+// What etcd has, as far as it bears on a reload.
+struct OperatorsWord {
+  std::optional<PanelTerms> panels;
+  std::set<std::string> drained_backends;
+};
 // Throws InputError unless a node that runs with `running` can take `next` without a restart.
-void check_reload(const Config& running, const Config& next);
+void check_reload(const Config& running, const Config& next, const OperatorsWord& word = {});
+// Throws InputError if it cannot be read.
+std::string digest_of_file(const std::filesystem::path& path);
 
 // "7000" or "7000-7099".
 std::optional<PortRange> parse_ports(const std::string& text);

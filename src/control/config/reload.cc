@@ -1,5 +1,6 @@
 // Which changes to a node's file can be taken while it runs.
 #include <fmt/format.h>
+#include <sodium.h>
 
 #include <algorithm>
 
@@ -12,14 +13,23 @@ namespace {
 // Holds name a backend by its position.
 bool keeps_positions(const std::vector<BackendConfig>& before, const std::vector<BackendConfig>& after) {
   const auto same = [](const BackendConfig& a, const BackendConfig& b) {
-    return a.name == b.name && a.service_name == b.service_name;
+    const bool is_renamed = a.has_service && b.has_service && a.service == b.service;
+    return a.name == b.name && (a.service_name == b.service_name || is_renamed);
   };
   return std::ranges::mismatch(before, after, same).in1 == before.end();
 }
 
+bool loses_its_target(const BackendConfig& old, const std::vector<BackendConfig>& next) {
+  return !old.targets.empty() && std::ranges::any_of(next, [&](const BackendConfig& one) {
+    return !one.is_former() && one.service == old.service && !one.targets.empty() &&
+           one.targets != old.targets;
+  });
+}
+
 }  // namespace
 
-void check_reload(const Config& running, const Config& next) {
+void check_reload(const Config& running, const Config& next, const OperatorsWord& word) {
+  const std::optional<PanelTerms>& panels = word.panels;
   std::vector<std::string> problems;
   const auto require = [&](bool holds, std::string_view key,
                            std::string_view problem = "changes only with a restart") {
@@ -33,6 +43,11 @@ void check_reload(const Config& running, const Config& next) {
   require(before.keys.hash_seed == after.keys.hash_seed, "key_file", "is another fabric's key");
   require(are_one_step_apart(before.keys.cluster, after.keys.cluster), "key_file",
           "skips a step of `flowfabric key rotate`");
+  require(before.panels.copies == after.panels.copies || (panels && panels->copies == after.panels.copies),
+          "copies", "changes only with `flowfabric site copies`; run that first");
+  require(
+      before.panels.central == after.panels.central || (panels && panels->central == after.panels.central),
+      "panels", "changes only with `flowfabric site copies --panels`; run that first");
   require(running.etcd == next.etcd, "etcd");
   const auto listed = [](const Config& one) {
     return one.listed_services.empty() ? one.settings.services : one.listed_services;
@@ -54,7 +69,25 @@ void check_reload(const Config& running, const Config& next) {
           "agent or servers");
   require(keeps_positions(running.backends, next.backends), "backend",
           "backends keep their order, names and services; add new ones at the end, and drain unwanted ones");
+  for (size_t at = 0; at < std::min(running.backends.size(), next.backends.size()); ++at) {
+    const BackendConfig& old = running.backends[at];
+    require(
+        old.is_former() || !next.backends[at].is_superseded || word.drained_backends.contains(old.name) ||
+            !loses_its_target(old, next.backends),
+        "backend",
+        fmt::format("{} serves the renamed service at another target, and its players would move; drain it "
+                    "with --wait first",
+                    old.name));
+  }
   if (!problems.empty()) throw InputError(fmt::to_string(fmt::join(problems, "\n")));
+}
+
+std::string digest_of_file(const std::filesystem::path& path) {
+  const std::string text = read_small_file(path);
+  std::array<uint8_t, crypto_generichash_BYTES_MIN> digest{};
+  crypto_generichash(digest.data(), digest.size(), reinterpret_cast<const uint8_t*>(text.data()), text.size(),
+                     nullptr, 0);
+  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 }  // namespace ff

@@ -52,7 +52,10 @@ std::string inline_text(const toml::node& node) {
     return fmt::format("{{ {} }}", fmt::join(parts, ", "));
   }
   std::ostringstream text;
-  text << toml::toml_formatter(node, toml::format_flags::allow_literal_strings);
+  // A literal string has no escapes, and the library would write a line feed into it as it is.
+  const bool has_line_feed = node.value_or(std::string()).find('\n') != std::string::npos;
+  text << toml::toml_formatter(
+      node, has_line_feed ? toml::format_flags::none : toml::format_flags::allow_literal_strings);
   return text.str();
 }
 

@@ -65,14 +65,14 @@ uint16_t port_called(const json& pod, const std::string& word) {
 
 uint16_t backend_for(const Config& config, const std::string& name) {
   const std::vector<Service>& services = config.settings.services;
-  const auto service = std::ranges::find(services, name, &Service::name);
+  const size_t id = find_named(services, name).value_or(kMaxServices);
   const auto refuse = [&](std::string_view why) {
     throw InputError(fmt::format("{}: {:?} {}", kServiceKey, name.substr(0, 64), why));
   };
-  if (service == services.end()) refuse("is not a service of the fabric");
-  if (service->placement != Placement::kClaimed) refuse(R"(needs placement = "claimed")");
-  const auto backend =
-      std::ranges::find(config.backends, service - services.begin(), &BackendConfig::service);
+  if (id == kMaxServices) refuse("is not a service of the fabric");
+  if (services[id].placement != Placement::kClaimed) refuse(R"(needs placement = "claimed")");
+  const auto backend = std::ranges::find_if(
+      config.backends, [id](const BackendConfig& one) { return one.has_service && one.service == id; });
   if (backend == config.backends.end()) refuse("has no [[backend]] in this node's file");
   return static_cast<uint16_t>(backend - config.backends.begin());
 }

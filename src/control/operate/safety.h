@@ -24,6 +24,8 @@ Objection against_retiring_site(const Survey& survey, SiteId site);
 // The stewards carry out a change of the sites or the copies, and need a quorum for it.
 Objection against_changing_sites(const Survey& survey);
 Objection against_removing_site(const Survey& survey, SiteId site);
+// What must still be so when it is written.
+Premise premise_of_removing(const Survey& survey, SiteId site);
 // A node that has only just registered in a dead site still passes for dead.
 Objection against_newcomers(const SurveyedSite& surveyed, const SurveyedSite& later);
 

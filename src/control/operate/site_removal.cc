@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/operate/safety.h"
+#include "control/operate/shortfalls.h"
 #include "fabric/base/timing.h"
 #include "io/clock.h"
 
@@ -20,6 +21,9 @@ SiteRemoval::Progress SiteRemoval::advance() {
   surveyor_.ask_forwarders(survey);
   surveyor_.ask_hosts(survey, [&](const HostRecord& host) { return host.node.site == site_; });
   surveyor_.renew_view(survey);
+  // A host may have made this site its only exit since the removal began.
+  const std::optional<std::string> lack = lack_of_exits(survey, {Loss::Kind::kRemoval, site_});
+  if (lack && !is_forced_ && !site.forwarders.empty()) return {Stage::kDraining, *lack};
   Progress progress = follow_players(survey);
   if (progress.stage != Stage::kDone) return progress;
   for (const SurveyedHost& host : site.hosts) operations_.retire(host.record);

@@ -15,8 +15,8 @@ class SiteRemoval {
     std::string obstacle;
   };
 
-  SiteRemoval(Operator& operations, Surveyor& surveyor, SiteId site)
-      : operations_(operations), surveyor_(surveyor), site_(site) {}
+  SiteRemoval(Operator& operations, Surveyor& surveyor, SiteId site, bool is_forced = false)
+      : operations_(operations), surveyor_(surveyor), site_(site), is_forced_(is_forced) {}
 
   // Call it until it is done. It throws if the site has been added again.
   Progress advance();
@@ -27,6 +27,7 @@ class SiteRemoval {
   Operator& operations_;
   Surveyor& surveyor_;
   SiteId site_;
+  bool is_forced_;
   std::optional<uint64_t> packets_;  // That its forwarders have had from players.
   std::optional<Time> idle_since_;
 };

@@ -74,15 +74,30 @@ void Survey::recall(const Survey& earlier) {
   }
 }
 
+bool has_health(const Survey& survey, SiteId site, const char* health) {
+  return !survey.view.is_null() && site < survey.view["sites"].size() &&
+         survey.view["sites"][site]["health"] == health;
+}
+
+bool is_listed(const Survey& survey, const char* list, const NodeInfo& node) {
+  if (!survey.view.contains(list)) return false;
+  return std::ranges::count(survey.view[list].get<std::vector<NodeId>>(), node.id) > 0;
+}
+
+bool is_dead(const Survey& survey, const NodeInfo& node) { return is_listed(survey, "dead_nodes", node); }
+
 Survey Surveyor::read(Operator& operations) const {
-  const auto [mirror, membership] = operations.read_fabric();
+  const auto [mirror, membership, services, once_served] = operations.read_fabric();
   const auto reachable = [this](std::optional<Endpoint> admin, const NodeInfo& node) {
     if (admin)
       admin = reachable_admin(*admin, node.site == config_.node.site ? node.address : node.wan_address);
     return admin;
   };
-  Survey survey{
-      .revision = membership->revision, .read_at = mirror.etcd_revision(), .membership = membership};
+  Survey survey{.revision = membership->revision,
+                .read_at = mirror.etcd_revision(),
+                .membership = membership,
+                .services = services,
+                .once_served = once_served};
   for (const SiteMembers& members : membership->sites) {
     const auto id = static_cast<SiteId>(survey.sites.size());
     const Drains& drains = mirror.drains(id);

@@ -46,6 +46,8 @@ struct Survey {
   nlohmann::json view;
 
   std::shared_ptr<const Membership> membership{};  // Null if etcd did not answer.
+  std::vector<Service> services{};                 // By number.
+  std::set<ServiceId> once_served{};               // By a host that is no longer registered.
 
   Roll roll() const {
     const auto is_on_it = [&](SiteId site) {
@@ -57,6 +59,11 @@ struct Survey {
   // Takes what the nodes told an earlier survey.
   void recall(const Survey& earlier);
 };
+
+// By the survey's view.
+bool has_health(const Survey& survey, SiteId site, const char* health);
+bool is_listed(const Survey& survey, const char* list, const NodeInfo& node);
+bool is_dead(const Survey& survey, const NodeInfo& node);
 
 class Surveyor {
  public:

@@ -124,7 +124,7 @@ void Mirror::Site::rebuild() {
     for (const auto& [name, registration] : hosts) {
       records->push_back({registration.node, name,
                           overridden(registration.backends, overrides_of(name, registration.backends)),
-                          registration.nonce, registration.lease});
+                          registration.nonce, registration.lease, registration.exit_sites});
     }
     std::ranges::sort(*records, {}, [](const HostRecord& host) { return host.node.id; });
     shared.hosts = std::move(records);

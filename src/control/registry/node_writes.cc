@@ -40,6 +40,7 @@ NodeWrites::NodeWrites(const Config& config, std::string key, std::function<void
       keys_(names_of(config.settings.keys)),
       told_keys_(keys_) {
   registration_.ledger = config.ledger;
+  registration_.exit_sites = config.settings.exit_sites;
   // Not the configuration's seed: one process may register more than once.
   randombytes_buf(&registration_.nonce, sizeof registration_.nonce);
 }
@@ -200,7 +201,7 @@ bool NodeWrites::set_services(const std::vector<Service>& services) {
 }
 
 void NodeWrites::list_backends() {
-  for (BackendConfig& backend : backends_) find_service_of(backend, services_);
+  find_services_of(backends_, services_);
   registration_.backends = backend_records(backends_);
 }
 

@@ -67,14 +67,16 @@ class Operator {
   struct Fabric {
     Mirror mirror;
     std::shared_ptr<const Membership> membership;
+    std::vector<Service> services;
+    std::set<ServiceId> once_served;
   };
   // All that etcd holds but the claims, at one revision.
   Fabric read_fabric();
   // These three return false if the site record is no longer that of `seen`. The stewards do the rest.
   // The configuration's names that the fabric lacks keep their places, so that its file fits the new site.
   bool add_site(const std::string& name, const Membership& seen);
-  // It drains the site's forwarders and its backends in the same write.
-  bool remove_site(SiteId site, const Membership& seen);
+  // It drains the site's forwarders and its backends in the same write, until the site is added again.
+  bool remove_site(SiteId site, const Membership& seen, const Premise& premise);
   bool set_panel_terms(PanelTerms terms, const Membership& seen);
   // Lets nodes use an etcd again that one has marked as lost. False if there was no mark.
   bool clear_mark();
@@ -93,6 +95,7 @@ class Operator {
   const KeySpace& keys() const { return keys_; }
 
  private:
+  etcd::Txn under(const Premise& premise, etcd::Txn txn) const;
   bool edit_overrides(const std::string& site, const std::string& host,
                       const std::optional<std::string>& backend, const Premise& premise,
                       absl::FunctionRef<void(Override&)> edit);

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <set>
 
+#include "control/config/config.h"
+
 namespace ff {
 namespace {
 
@@ -69,15 +71,32 @@ std::string difference(const ServiceTerms& own, const ServiceTerms& recorded) {
   return fmt::to_string(fmt::join(parts, "; "));
 }
 
+Service reach_in(const ServiceTerms& terms) {
+  const auto words = [&](const std::string& key) -> std::vector<std::string> {
+    return absl::StrSplit(value_of(terms, key), ", ");
+  };
+  Service service;
+  for (const std::string& word : words("addresses")) {
+    const std::optional<IpAddress> address = IpAddress::parse(word);
+    if (!address) return {};
+    service.addresses.push_back(*address);
+  }
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    if (std::ranges::count(words("protocols"), protocol_name(protocol)) > 0)
+      service.protocols.push_back(protocol);
+  }
+  for (const std::string& word : words("ports")) {
+    if (const std::optional<PortRange> range = parse_ports(word)) service.ports.push_back(*range);
+  }
+  return service;
+}
+
 std::vector<IpAddress> addresses_in(const std::vector<ServiceTerms>& recorded, size_t services) {
   std::vector<IpAddress> addresses;
   for (const ServiceTerms& terms : recorded) {
-    const std::vector<std::string> words = absl::StrSplit(value_of(terms, "addresses"), ", ");
-    for (const std::string& word : words) {
-      const std::optional<IpAddress> address = IpAddress::parse(word);
-      if (!address) return {};
-      addresses.push_back(*address);
-    }
+    const std::vector<IpAddress> own = reach_in(terms).addresses;
+    if (own.empty()) return {};
+    addresses.insert(addresses.end(), own.begin(), own.end());
   }
   return recorded.size() < services ? std::vector<IpAddress>{} : addresses;
 }

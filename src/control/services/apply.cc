@@ -8,6 +8,7 @@
 #include "control/registry/mirror.h"
 #include "fabric/base/timing.h"
 #include "io/clock.h"
+#include "membership/service_harms.h"
 
 namespace ff {
 namespace {
@@ -61,32 +62,50 @@ uint64_t numbers_in_use(Store& store, const Membership& membership) {
   return in_use;
 }
 
-// A removed service has no terms. Nor has one that a release before 0.3.0 has recorded.
+// A removed service has no terms. Those of one that a release before 0.3.0 has recorded are empty.
 struct Earlier {
-  std::vector<std::string> names;
+  std::vector<Service> services;
   std::map<std::string, ServiceTerms> terms;
 };
 
-Earlier earlier_services(const FabricRecord& fabric, const ServiceRecord& record) {
-  Earlier earlier{fabric.services};
-  for (size_t id = 0; id < fabric.services.size(); ++id)
-    earlier.terms[fabric.services[id]] = id < fabric.terms.size() ? fabric.terms[id] : ServiceTerms{};
-  for (const Service& service : record.in_force.services) {
-    earlier.names.push_back(service.name);
+Earlier earlier_services(const FabricRecord& fabric, const etcd::Entry& record) {
+  Earlier earlier{services_in_force(fabric, record)};
+  for (const Service& service : earlier.services) {
     if (!service.addresses.empty()) earlier.terms[service.name] = terms_of(service);
   }
+  for (size_t id = 0; id < fabric.services.size(); ++id)
+    earlier.terms[fabric.services[id]] = id < fabric.terms.size() ? fabric.terms[id] : ServiceTerms{};
   return earlier;
 }
 
-AppliedServices compare(Earlier earlier, const ServiceList& wanted) {
+AppliedServices compare(Earlier earlier, const ServiceList& wanted, const ServiceList& next) {
   AppliedServices result;
   for (const Service& service : wanted.services) {
-    const auto before = earlier.terms.extract(service.name);
+    auto before = earlier.terms.extract(service.name);
+    const Service& stored = next.services[find_named(next.services, service.name).value_or(0)];
+    if (before.empty() && !stored.former_names.empty()) {
+      before = earlier.terms.extract(stored.former_names.back());
+      if (!before.empty()) result.renamed[before.key()] = service.name;
+    }
     if (before.empty()) result.added.push_back(service.name);
     if (!before.empty() && before.mapped() != terms_of(service)) result.changed.push_back(service.name);
   }
   for (const auto& [name, terms] : earlier.terms) result.removed.push_back(name);
   return result;
+}
+
+// The number of the service in force that `service` continues: under its name, or else under a new one. A
+// new name must have all of a service that is left out, and no part of any other.
+std::optional<size_t> continued_by(const Service& service, const ServiceList& wanted,
+                                   const std::vector<Service>& before) {
+  std::vector<size_t> met;
+  for (size_t id = 0; id < before.size(); ++id) {
+    if (before[id].name == service.name && !before[id].addresses.empty()) return id;
+    if (overlap(before[id], service)) met.push_back(id);
+  }
+  const bool is_renamed =
+      met.size() == 1 && covers(service, before[met[0]]) && !find_named(wanted.services, before[met[0]].name);
+  return is_renamed ? std::optional(met[0]) : std::nullopt;
 }
 
 // One run of the command. Each write applies only if the record is still as this one has left it.
@@ -102,21 +121,24 @@ class Application {
     const std::shared_ptr<const Membership> membership = Mirror(config_, stored).snapshot();
     require_free_addresses(wanted, *membership, config_.etcd);
     const FabricRecord fabric = decode_fabric(stored.find(keys_.fabric()));
-    record_ = decode_services(stored.find(keys_.services()));
-    const Earlier earlier = earlier_services(fabric, record_);
-    const bool may_run_out = earlier.names.size() + wanted.services.size() > kMaxServices;
-    const ServiceList next = numbered(wanted, earlier.names, may_run_out ? in_use(*membership, earlier) : 0);
+    record_ = decode_services(stored.find(keys_.services()), Proposal::kNames);
+    const Earlier earlier = earlier_services(fabric, stored.find(keys_.services()));
+    const bool may_run_out = earlier.services.size() + wanted.services.size() > kMaxServices;
+    const ServiceList next =
+        numbered(wanted, earlier.services, may_run_out ? in_use(*membership, earlier) : 0);
 
     if (next.services != record_.in_force.services) {
+      const ServiceHarms harms(earlier.services, next.services);
+      spare_names_and_blocks(harms, next);
       propose(next, options_.force ? ProposalStep::kForcing : ProposalStep::kAsking);
-      if (!options_.force &&
-          !(record_.is_applied() && keeps_everything(record_.in_force.services, next.services)))
+      if (!options_.force && (!record_.is_applied() || harms.may_reach_hosts()))
         propose(next, ProposalStep::kClosing);
-      put_into_force(fabric, earlier);
+      while (!put_into_force(fabric, earlier, spare_names_and_blocks(harms, next))) {
+      }
     } else if (!record_.proposed.services.empty()) {
       withdraw();
     }
-    AppliedServices result = compare(earlier, wanted);
+    AppliedServices result = compare(earlier, wanted, next);
     const std::optional<std::string> objection = await_answer();
     result.all_nodes_have_them = objection && objection->empty();
     return result;
@@ -134,8 +156,8 @@ class Application {
 
   uint64_t in_use(const Membership& membership, const Earlier& earlier) {
     uint64_t numbers = numbers_in_use(store_, membership);
-    for (size_t id = 0; id < earlier.names.size(); ++id)
-      numbers |= uint64_t{earlier.terms.contains(earlier.names[id])} << id;
+    for (size_t id = 0; id < earlier.services.size(); ++id)
+      numbers |= uint64_t{earlier.terms.contains(earlier.services[id].name)} << id;
     return numbers;
   }
 
@@ -171,8 +193,11 @@ class Application {
         options_.force ? ""
                        : "some living node has not got ready for these services, perhaps for lack of etcd "
                          "(--force overrules this)");
-    if (objection.empty()) return;
-    withdraw();
+    if (!objection.empty()) refuse(objection);
+  }
+
+  [[noreturn]] void refuse(const std::string& objection) {
+    if (!record_.proposed.services.empty()) withdraw();
     throw Refused("refused: " + objection);
   }
 
@@ -181,22 +206,53 @@ class Application {
     write();
   }
 
-  // The first time, the fabric's record gives up the services of the nodes' files in the same write.
-  void put_into_force(const FabricRecord& numbered_by, const Earlier& earlier) {
-    record_.in_force = std::exchange(record_.proposed, {});
-    for (const auto& [name, terms] : earlier.terms)
-      record_.former_udp_timeout =
-          std::max(record_.former_udp_timeout, udp_timeout_in(terms).value_or(kSpan));
-    if (numbered_by.has_applied_services()) return void(write());
-    for (bool is_written = false; !is_written;) {
+  // The hosts judge their connections and claims, and the command what is in etcd. Returns the condition that
+  // no block has changed since.
+  etcd::Txn spare_names_and_blocks(const ServiceHarms& harms, const ServiceList& next) {
+    if (options_.force) return {};
+    if (const std::optional<std::string> name = harms.to_names())
+      refuse(
+          fmt::format("{} is a former name of another service, whose backends and blocks may still use it "
+                      "(--force overrules this)",
+                      *name));
+    const std::string fence = keys_.fence_of_blocks();
+    const etcd::Outcome stored = read(etcd::Txn().read_under(keys_.blocks()).read(fence));
+    Blocks blocks;
+    for (const etcd::Entry& entry : stored.entries) {
+      if (!entry.key.starts_with(keys_.blocks())) continue;
+      // Their ends are only compared with each other.
+      if (const BlockRecord block = decode_block(entry); !block.has_ended())
+        blocks.push_back({block.network, block.service, block.until ? Time{*block.until} : Time::max()});
+    }
+    for (const Block& block : blocks) {
+      if (const std::optional<ServiceId> heir = harms.to_block(block, blocks))
+        refuse(
+            fmt::format("{} is blocked from {}, and would reach its ports through {}; block it from every "
+                        "service first (--force overrules this)",
+                        block.network.to_string(), block.service, next.services[*heir].name));
+    }
+    return etcd::Txn().if_modified_at(fence, stored.find(fence).modified);
+  }
+
+  // False if a condition no longer holds. The first time, the fabric's record gives up the services of the
+  // nodes' files in the same write.
+  bool put_into_force(const FabricRecord& numbered_by, const Earlier& earlier, etcd::Txn txn) {
+    if (!numbered_by.has_applied_services()) {
       const etcd::Entry entry = read({}).find(keys_.fabric());
       FabricRecord fabric = decode_fabric(entry);
       if (std::exchange(fabric.services, {}) != numbered_by.services ||
           std::exchange(fabric.terms, {}) != numbered_by.terms)
-        throw Refused("refused: the services of the nodes' files have changed meanwhile; run this again");
-      is_written =
-          write(etcd::Txn().if_modified_at(entry.key, entry.modified).put(entry.key, encode(fabric)));
+        refuse("the services of the nodes' files have changed meanwhile; run this again");
+      txn.if_modified_at(entry.key, entry.modified).put(entry.key, encode(fabric));
     }
+    const ServiceRecord proposing = record_;
+    record_.in_force = std::exchange(record_.proposed, {});
+    for (const auto& [name, terms] : earlier.terms)
+      record_.former_udp_timeout =
+          std::max(record_.former_udp_timeout, udp_timeout_in(terms).value_or(kSpan));
+    if (write(txn)) return true;
+    record_ = proposing;
+    return false;
   }
 
   const Config& config_;
@@ -224,25 +280,35 @@ ServiceList read_service_file(std::string_view text, const std::string& name) {
   return list;
 }
 
-ServiceList numbered(const ServiceList& wanted, const std::vector<std::string>& before, uint64_t in_use) {
+ServiceList numbered(const ServiceList& wanted, const std::vector<Service>& before, uint64_t in_use) {
   ServiceList next{.services = {}, .tables = std::vector<std::string>(before.size())};
-  for (const std::string& name : before) {
-    in_use |= uint64_t{std::ranges::count(wanted.services, name, &Service::name) > 0} << next.services.size();
-    next.services.push_back({.name = name});
+  for (const Service& old : before) {
+    in_use |= uint64_t{find_named(wanted.services, old.name).has_value()} << next.services.size();
+    next.services.push_back({.name = old.name, .former_names = old.former_names});
   }
   for (size_t at = 0; at < wanted.services.size(); ++at) {
-    const std::string& name = wanted.services[at].name;
-    auto id =
-        static_cast<size_t>(std::ranges::find(next.services, name, &Service::name) - next.services.begin());
+    Service service = wanted.services[at];
+    const size_t own =
+        continued_by(service, wanted, before)
+            .value_or(std::ranges::find(before, service.name, &Service::name) - before.begin());
+    size_t id = own < before.size() ? own : next.services.size();
     if (id == kMaxServices) id = static_cast<size_t>(std::countr_one(in_use));
     if (id == kMaxServices)
-      throw Refused(
-          fmt::format("refused: no number is free for {:?}; remove a service first, and its claims", name));
+      throw Refused(fmt::format("refused: no number is free for {:?}; remove a service first, and its claims",
+                                service.name));
+    if (own < before.size()) {
+      service.former_names = before[own].former_names;
+      service.former_names.push_back(before[own].name);
+    }
     in_use |= uint64_t{1} << id;
     next.services.resize(std::max(next.services.size(), id + 1));
     next.tables.resize(next.services.size());
-    next.services[id] = wanted.services[at];
+    next.services[id] = std::move(service);
     next.tables[id] = wanted.tables[at];
+  }
+  for (Service& service : next.services) {
+    std::erase_if(service.former_names,
+                  [&](const std::string& name) { return find_named(wanted.services, name).has_value(); });
   }
   return next;
 }
@@ -252,9 +318,12 @@ AppliedServices apply_services(const Config& config, const ServiceList& wanted, 
 }
 
 ServiceRecord read_service_record(const Config& config) {
-  const std::string key = KeySpace(config).services();
-  etcd::Client client(config.etcd, kCommandsEtcdPatience);
-  return decode_services(client.run(etcd::Txn().read(key)).find(key));
+  const KeySpace keys(config);
+  const etcd::Outcome stored = etcd::Client(config.etcd, kCommandsEtcdPatience)
+                                   .run(etcd::Txn().read(keys.services()).read(keys.fabric()));
+  if (const etcd::Entry fabric = stored.find(keys.fabric()); fabric.exists())
+    check_fits(config, decode_fabric(fabric));
+  return decode_services(stored.find(keys.services()), Proposal::kNames);
 }
 
 }  // namespace ff

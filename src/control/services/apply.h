@@ -9,9 +9,10 @@ namespace ff {
 // The [[service]] tables of a file that has nothing else, or of a node's file. Throws InputError.
 ServiceList read_service_file(std::string_view text, const std::string& name);
 
-// `wanted` under the numbers that its names have in `before`. A new name gets a new number, or, once there is
-// none, that of a removed service with no bit in `in_use`. Throws Refused if there is no such number either.
-ServiceList numbered(const ServiceList& wanted, const std::vector<std::string>& before, uint64_t in_use);
+// `wanted` under the numbers that it has in `before`. A renamed service keeps its number, and so its claims.
+// A new one gets a new number, or, once there is none, that of a removed service with no bit in `in_use`.
+// Throws Refused if there is no such number either.
+ServiceList numbered(const ServiceList& wanted, const std::vector<Service>& before, uint64_t in_use);
 
 struct ApplyOptions {
   bool force = false;
@@ -22,6 +23,7 @@ struct AppliedServices {
   std::vector<std::string> added;
   std::vector<std::string> changed;
   std::vector<std::string> removed;
+  std::map<std::string, std::string> renamed;  // The new names, by the old.
   bool all_nodes_have_them = false;
 };
 

@@ -72,19 +72,16 @@ Config with_services(Config config, const std::vector<Service>& applied, const S
   if (config.listed_services.empty()) config.listed_services = services;
   services = change.is_applied ? applied : config.listed_services;
   config.settings.service_change = change;
-  for (BackendConfig& backend : config.backends) {
-    find_service_of(backend, services);
+  find_services_of(config.backends, services);
+  for (const BackendConfig& backend : config.backends)
     services.resize(std::max<size_t>(services.size(), backend.service + 1U));
-  }
   return config;
 }
 
 void require_known_services(const Config& config, size_t first) {
   for (size_t at = first; at < config.backends.size(); ++at) {
     const std::string& name = config.backends[at].service_name;
-    if (std::ranges::count(config.settings.services, name, &Service::name) > 0 ||
-        std::ranges::count(config.listed_services, name, &Service::name) > 0)
-      continue;
+    if (find_named(config.settings.services, name) || find_named(config.listed_services, name)) continue;
     throw InputError(fmt::format("{}: backend[{}].service: the fabric has no service {:?}",
                                  config.path.string(), at, name));
   }
@@ -107,7 +104,7 @@ Config load_config(std::string_view text, const std::filesystem::path& path) {
     throw etcd::Unavailable(
         fmt::format("{}\nThat service may have been applied, but {}", mistakes, error.what()));
   }
-  throw InputError(mistakes);
+  throw UnknownService(mistakes);
 }
 
 ServiceReader::ServiceReader(const Config& config, bool has_kept_table)

@@ -13,6 +13,12 @@ Config with_services(Config config, const std::vector<Service>& applied, const S
 // Throws InputError if a backend from `first` on names a service that the fabric does not know.
 void require_known_services(const Config& config, size_t first = 0);
 
+// A file's only mistake is a backend's service, which `service apply` may yet bring.
+class UnknownService : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 // A node's file, with the copy that the node has kept. If a backend names a service that the file lacks, and
 // there is no copy, etcd is asked. Throws InputError, or etcd::Unavailable if that does not answer.
 Config load_config(std::string_view text, const std::filesystem::path& path);

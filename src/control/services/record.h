@@ -30,11 +30,17 @@ struct ServiceAnswer {
   std::string objection{};  // Empty if every living node is ready.
 };
 
+// A command reads only a proposal's names, so that one which it cannot read does not stand in its way.
+enum class Proposal : uint8_t { kWhole, kNames };
+
 std::string encode(const ServiceRecord& record);
 std::string encode(const ServiceAnswer& answer);
 // These take an absent entry too, and throw Refused for an unknown format or a damaged value.
-ServiceRecord decode_services(const etcd::Entry& entry);
+ServiceRecord decode_services(const etcd::Entry& entry, Proposal proposal = Proposal::kWhole);
 ServiceAnswer decode_service_answer(const etcd::Entry& entry);
+
+// By number. Those of the nodes' files have only their names, addresses, protocols and ports.
+std::vector<Service> services_in_force(const FabricRecord& fabric, const etcd::Entry& record);
 
 // Unless that version, or a later one, has its answer.
 void write_answer(Store& store, const ServiceAnswer& answer);

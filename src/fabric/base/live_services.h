@@ -6,16 +6,27 @@
 #include "fabric/base/clocks.h"
 #include "fabric/base/settings.h"
 #include "fabric/base/timing.h"
-#include "membership/service_index.h"
+#include "membership/service_harms.h"
 
 namespace ff {
 
 class LiveServices {
  public:
+  // What only a host can say or do.
+  struct Host {
+    ServiceHarms::Redirects redirects;
+    std::function<void(const ServiceHarms&)> suffer;  // Just before a change comes into force.
+  };
+
   LiveServices(Settings& settings, const Clocks& clocks) : settings_(settings), clocks_(clocks) { review(); }
 
+  void set_host(Host host) { host_ = std::move(host); }
   void set(const std::vector<Service>& services, const ServiceChange& change) {
-    lists_ += services != settings_.services ? 1 : 0;
+    if (services != settings_.services) {
+      ++lists_;
+      if (host_.suffer && change.is_applied && change.version != EtcdRevision::kNone)
+        host_.suffer(ServiceHarms(settings_.services, services));
+    }
     settings_.services = services;
     settings_.service_change = change;
     review();
@@ -35,8 +46,8 @@ class LiveServices {
   std::optional<ServiceId> admitting(const Flow& flow) const {
     const std::optional<ServiceId> now = find(flow);
     if (change().proposed.empty()) return now;
+    if (now) return change().step == ProposalStep::kClosing && would_end(flow) ? std::nullopt : now;
     const std::optional<ServiceId> next = proposed_.find(flow);
-    if (now) return next || change().step != ProposalStep::kClosing ? now : std::nullopt;
     const bool is_same = next && *next < settings_.services.size() &&
                          settings_.services[*next].name == change().proposed[*next].name;
     return is_same ? next : std::nullopt;
@@ -48,7 +59,8 @@ class LiveServices {
   }
 
   // If the proposal came into force.
-  bool would_end(const Flow& flow) const { return find(flow) && !proposed_.find(flow); }
+  bool would_end(const Flow& flow) const { return harms_ && harms_->to_flow(flow, host_.redirects); }
+  bool would_end(ServicePort claim) const { return harms_ && harms_->to_claim(claim); }
 
   // The machine's network has the addresses of that version.
   void note_network(EtcdRevision version) { network_ = version; }
@@ -74,8 +86,9 @@ class LiveServices {
   void review() {
     in_force_ = ServiceIndex(settings_.services);
     proposed_ = ServiceIndex(change().proposed);
-    may_end_connections_ = !change().proposed.empty() && change().step != ProposalStep::kForcing &&
-                           !keeps_everything(settings_.services, change().proposed);
+    harms_.reset();
+    if (!change().proposed.empty()) harms_.emplace(settings_.services, change().proposed);
+    may_end_connections_ = harms_ && change().step != ProposalStep::kForcing && harms_->may_reach_hosts();
     have_ids_ =
         std::ranges::any_of(settings_.services, [](const Service& one) { return one.id_place.length != 0; });
     objection_.reset();
@@ -86,6 +99,8 @@ class LiveServices {
   const Clocks& clocks_;
   ServiceIndex in_force_{settings_.services};
   ServiceIndex proposed_{change().proposed};
+  std::optional<ServiceHarms> harms_;  // Of the proposal.
+  Host host_;
   bool have_ids_ = false;
   uint32_t lists_ = 0;
   Time set_at_{};

@@ -59,6 +59,10 @@ struct LocalBackend {
   bool failing = false;  // Its health check.
   // That has failed ever since this process's first try, and so perhaps for long.
   bool has_only_failed = false;
+  // Its service has gone, or another backend now stands for its server. It gets only its own claims' players.
+  bool is_former = false;
+  std::vector<Endpoint> targets{};
+  std::vector<uint16_t> targeted_ports{};  // Those whose claims, live or lapsed, have targets of their own.
 };
 
 }  // namespace ff

@@ -1,15 +1,17 @@
-// A change of the services must not end live connections unless the operator has agreed, and only the hosts
-// know which there are. A host counts its own a part at a time, since its table may have millions.
+// A change of the services must not end live connections or claims unless the operator has agreed, and only
+// the hosts know which there are. A host counts its own a part at a time, since its table may have millions.
 #pragma once
 
-#include "fabric/node.h"
-#include "fabric/tables/hold_table.h"
+#include "fabric/connection/gate_parts.h"
 
 namespace ff {
 
 class DoomedConnections {
  public:
-  DoomedConnections(Node& node, HoldTable& table) : node_(node), table_(table) {}
+  explicit DoomedConnections(const GateParts& parts)
+      : node_(parts.node), table_(parts.table), lent_(parts.lent), backends_(parts.backends) {
+    node_.services.set_host({redirects_, std::bind_front(&DoomedConnections::end_udp_flows, this)});
+  }
 
   Time tick() {
     constexpr size_t kAtOnce = 2048;
@@ -22,13 +24,33 @@ class DoomedConnections {
     const std::span<const Hold> records = table_.records();
     for (const size_t end = std::min(next_ + kAtOnce, records.size()); next_ < end; ++next_)
       found_ += is_live(records[next_]) && node_.services.would_end(records[next_].flow) ? 1 : 0;
-    if (next_ >= records.size())
-      node_.services.note_search(found_ > 0 ? "live connections that would end: " + std::to_string(found_)
-                                            : "");
+    if (next_ >= records.size()) node_.services.note_search(objection());
     return due_ = node_.now() + 1ms;
   }
 
  private:
+  std::string objection() const {
+    if (found_ > 0) return "live connections that would end: " + std::to_string(found_);
+    for (const auto& [port, backend] : backends_.claimed()) {
+      if (node_.services.would_end(port))
+        return "the claim on port " + std::to_string(port.port) + " would no longer hold";
+    }
+    return "";
+  }
+
+  // At once, since their next datagrams could reach another server. The gate's sweep tells their clients, and
+  // resets the TCP connections that have lost their port.
+  void end_udp_flows(const ServiceHarms& harms) {
+    if (!harms.may_reach_hosts()) return;
+    for (Hold& hold : table_.records()) {
+      if (hold.id == HoldId::kNone || hold.flow.is_tcp() || hold.has_lost_server() ||
+          !harms.to_flow(hold.flow, redirects_))
+        continue;
+      lent_.take_back(hold);
+      hold.lose_server();
+    }
+  }
+
   bool is_live(const Hold& hold) const {
     if (hold.id == HoldId::kNone) return false;
     if (!hold.flow.is_tcp()) return !hold.has_lost_server() && !hold.is_at_closed_port();
@@ -37,6 +59,9 @@ class DoomedConnections {
 
   Node& node_;
   HoldTable& table_;
+  LentHolds& lent_;
+  const Backends& backends_;
+  const ServiceHarms::Redirects redirects_ = std::bind_front(&Backends::redirects, &backends_);
   EtcdRevision version_ = EtcdRevision::kNone;
   size_t next_ = 0;
   size_t found_ = 0;

@@ -52,7 +52,8 @@ void Rules::compile(const std::shared_ptr<const Blocks>& blocks, Time now) {
   ++edition_;
   ranges_.clear();
   packet_rules_ = {.blocked = compile_blocks(now)};
-  has_blocks_ = packet_rules_.blocked.count > 1;
+  const bool had_blocks = std::exchange(has_blocks_, packet_rules_.blocked.count > 1);
+  if (had_blocks || has_blocks_) blocks_changed_at_ = now;
   limits_flows_ = counts_addresses_ = shares_tables_ = false;
   for (size_t id = 0; id < services_.size(); ++id) {
     const Limits& limits = services_[id].limits;
@@ -73,10 +74,10 @@ RangeList Rules::compile_blocks(Time now) {
   constexpr RangePoint kBeyondIpv4{0, 0x1'0000'0000'0000};
   RangeBuilder blocked;
   for (const Block& block : blocks_ ? std::span(*blocks_) : std::span<const Block>()) {
-    const auto named = std::ranges::find(services_, block.service, &Service::name);
-    if (block.until <= now || (named == services_.end() && !block.service.empty())) continue;
+    const std::optional<ServiceId> named = find_named(services_, block.service);
+    if (block.until <= now || (!named && !block.service.empty())) continue;
     compile_at_ = std::min(compile_at_, block.until);
-    const size_t service = block.service.empty() ? RangeBuilder::kAllServices : named - services_.begin();
+    const size_t service = block.service.empty() ? RangeBuilder::kAllServices : named.value_or(0);
     const RangePoint first = RangePoint::of(block.network.address);
     const RangePoint last = RangePoint::of(block.network.last());
     // An IPv6 network such as ::/0 has the mapped IPv4 addresses in it, and does not mean them.

@@ -25,6 +25,8 @@ class Rules {
   bool judges_packets() const { return judges_packets_; }
   Policed judge(const Packet& packet, Time now);
   bool blocks(const Flow& flow) const { return has_blocks_ && is_blocked(flow); }
+  // No block has begun or ended since.
+  Time blocks_changed_at() const { return blocks_changed_at_; }
   // Whether any service has a limit that its new flows may meet.
   bool limits_flows() const { return limits_flows_; }
   bool counts_addresses() const { return counts_addresses_; }
@@ -55,6 +57,7 @@ class Rules {
   uint64_t lists_seen_ = 0;
   std::shared_ptr<const Blocks> blocks_;
   Time compile_at_ = Time::min();
+  Time blocks_changed_at_ = Time::min();
   uint64_t edition_ = 0;
   PacketRules packet_rules_{};
   std::vector<ServiceRange> ranges_;

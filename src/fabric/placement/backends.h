@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "fabric/base/settings.h"
 #include "fabric/base/timing.h"
@@ -20,9 +21,10 @@ class Backends {
     ranks_.clear();
     by_service_ = {};
     for (const LocalBackend& backend : backends) {
-      by_service_[backend.service].push_back(static_cast<uint16_t>(ranks_.size()));
-      ranks_.push_back(by_service_[backend.service].size() - 1);
+      if (!backend.is_former) by_service_[backend.service].push_back(static_cast<uint16_t>(ranks_.size()));
+      ranks_.push_back(backend.is_former ? 0 : by_service_[backend.service].size() - 1);
     }
+    note_targets(backends);
     services_.clear();
     std::ranges::transform(backends, std::back_inserter(services_), &LocalBackend::service);
     for (size_t position = 0; position < backends.size(); ++position) {
@@ -32,26 +34,14 @@ class Backends {
     note_who_is_alone(backends);
     closed_ = 0;
     takes_claims_ = false;
-    for (ServiceId service = 0; service < kMaxServices; ++service) {
-      std::vector<Share>& shares = shares_[service];
-      shares.clear();
-      std::optional<uint16_t> last_open;
-      for (size_t position = 0; position < backends.size(); ++position) {
-        const LocalBackend& backend = backends[position];
-        if (backend.service != service) continue;
-        const auto index = static_cast<uint16_t>(position);
-        if (!last_open || spells_[index].open_until() >= spells_[*last_open].open_until()) last_open = index;
-        takes_claims_ |= backend.accepting && backend.weight == 0;
-        if (!backend.accepting || backend.weight == 0) continue;
-        shares.push_back({(shares.empty() ? 0 : shares.back().end) + backend.weight, index});
-      }
-      // Until the forwarders hear that the service is closed here, what they have voted for is still served.
-      if (!shares.empty() || !last_open) continue;
-      closed_ |= uint64_t{1} << service;
-      shares.push_back({1, *last_open});
-    }
+    for (ServiceId service = 0; service < kMaxServices; ++service) note_shares(service, backends);
   }
 
+  const std::map<ServicePort, uint16_t>& claimed() const { return claimed_; }
+  // Whether the port's datagrams would go to another target if it became that service's.
+  bool redirects(ServicePort port, ServiceId next) const {
+    return targeted_.contains(port) || targets_[port.service] != targets_[next];
+  }
   bool is_claimed(ServicePort port) const { return claimed_.contains(port); }
   std::optional<uint16_t> pick(ServiceId service, uint16_t port, uint64_t hash) const {
     if (const auto claim = claimed_.find({service, port}); claim != claimed_.end()) return claim->second;
@@ -109,6 +99,37 @@ class Backends {
     Time open_until() const { return std::min(closed_at, weightless_at); }
   };
 
+  void note_shares(ServiceId service, const std::vector<LocalBackend>& backends) {
+    std::vector<Share>& shares = shares_[service];
+    shares.clear();
+    std::optional<uint16_t> last_open;
+    bool has_any = false;
+    for (size_t position = 0; position < backends.size(); ++position) {
+      const LocalBackend& backend = backends[position];
+      if (backend.service != service) continue;
+      has_any = true;
+      if (backend.is_former) continue;
+      const auto index = static_cast<uint16_t>(position);
+      if (!last_open || spells_[index].open_until() >= spells_[*last_open].open_until()) last_open = index;
+      takes_claims_ |= backend.accepting && backend.weight == 0;
+      if (!backend.accepting || backend.weight == 0) continue;
+      shares.push_back({(shares.empty() ? 0 : shares.back().end) + backend.weight, index});
+    }
+    // Until the forwarders hear that the service is closed here, what they have voted for is still served.
+    if (!shares.empty() || !has_any) return;
+    closed_ |= uint64_t{1} << service;
+    if (last_open) shares.push_back({1, *last_open});
+  }
+
+  void note_targets(const std::vector<LocalBackend>& backends) {
+    targets_ = {};
+    targeted_.clear();
+    for (const LocalBackend& backend : backends) {
+      if (!backend.is_former) targets_[backend.service] = backend.targets;
+      for (const uint16_t port : backend.targeted_ports) targeted_.insert({backend.service, port});
+    }
+  }
+
   void note_who_is_alone(const std::vector<LocalBackend>& backends) {
     std::array<size_t, kMaxServices> servers{};
     for (const LocalBackend& backend : backends) ++servers[backend.service];
@@ -135,6 +156,8 @@ class Backends {
   std::array<std::vector<uint16_t>, kMaxServices> by_service_;
   std::vector<bool> is_alone_;
   std::map<ServicePort, uint16_t> claimed_;
+  std::array<std::vector<Endpoint>, kMaxServices> targets_;
+  std::set<ServicePort> targeted_;
   uint64_t closed_ = 0;
   bool takes_claims_ = false;
 };
