@@ -103,6 +103,20 @@ void remove_covered(std::vector<IpAddress>& addresses, const std::vector<std::ve
   }
 }
 
+// `show route exported` lists what has passed the filter, but BGP drops a route that has no next hop. Returns
+// a condition for the routes that get one from the session's channels.
+std::string having_next_hops(const std::vector<std::vector<std::string>>& details) {
+  std::string condition = "false";
+  std::string channel;
+  for (const std::vector<std::string>& line : details) {
+    if (line.size() == 2 && line[0] == "Channel") channel = line[1];
+    if (line.size() < 4 || line[0] != "BGP" || line[2] != "hop:" || line[3] == "::") continue;
+    if (channel == "ipv4" || channel == "ipv6")
+      condition += fmt::format(" || net.type = NET_IP{}", channel.back());
+  }
+  return condition;
+}
+
 }  // namespace
 
 BirdExports ask_bird(const std::filesystem::path& socket, const std::vector<IpAddress>& addresses) {
@@ -114,7 +128,14 @@ BirdExports ask_bird(const std::filesystem::path& socket, const std::vector<IpAd
     if (std::ranges::count(protocol, "Established") == 0) continue;
     ++exports.established;
     if (exports.missing.empty()) continue;
-    remove_covered(exports.missing, bird.ask(fmt::format("show route exported '{}'", protocol[0])));
+    const std::string& name = protocol[0];
+    const std::string is_sent = having_next_hops(bird.ask(fmt::format("show protocols all '{}'", name)));
+    remove_covered(exports.missing,
+                   bird.ask(fmt::format("show route exported '{}' where {}", name, is_sent)));
+    // The filter may set one too, which only `export` shows.
+    if (exports.missing.empty()) continue;
+    remove_covered(exports.missing,
+                   bird.ask(fmt::format("show route export '{}' where defined(bgp_next_hop)", name)));
   }
   return exports;
 }

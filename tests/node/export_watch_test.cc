@@ -126,6 +126,22 @@ TEST_F(ExportWatchTest, AFilterThatDropsOneRouteIsADoubtAndNoFault) {
   EXPECT_EQ(watch.fault(), "");
 }
 
+TEST_F(ExportWatchTest, ARouteCountsOnlyWithANextHop) {
+  const auto start_with_no_address = [this](const char* filter) {
+    std::string text = fmt::format(kForwardersBird, "all", filter);
+    const std::string setting = "next hop address 2001:db8::9;";
+    start_router();
+    bird_.emplace(folder_ / "bird.ctl", text.erase(text.find(setting), setting.size()));
+  };
+  start_with_no_address("all");
+  ExportWatch watch(config_);
+  ASSERT_TRUE(comes_to_say(watch, "no route for 2001:db8::1"));
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(watch.doubt(), "BIRD exports no route for 2001:db8::1");
+  start_with_no_address("filter { bgp_next_hop = 2001:db8::9; accept; }");
+  EXPECT_TRUE(comes_to_say(watch, ""));
+}
+
 TEST_F(ExportWatchTest, ARouteForANeighbouringPrefixDoesNotCount) {
   config_.settings.services.push_back({.addresses = {IpAddress::parse("198.51.101.1").value()}});
   start_router();
