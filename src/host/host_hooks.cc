@@ -67,6 +67,7 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       hold_tables_(programs_, inheritance, config.settings.max_flows),
       targets_(config, programs_, state_),
       target_watch_(config, programs_),
+      source_rules_(services_, is_successor_, config.agent.state_dir),
       socket_lookups_(attach_socket_lookup(programs_.program("delivering"))),
       test_socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                            "cannot open a packet socket (it takes CAP_NET_RAW)")),
@@ -109,7 +110,8 @@ void HostHooks::drop_former_addresses(unsigned tun, const Device& device) {
     const auto known = before.find(address);
     if (known == before.end()) programs_.map<IpAddress, uint8_t>("anycast_map").try_put(address, 0);
     const Time end = former_[address] = known != before.end() ? known->second : clock_now() + kLinger;
-    clock_now() >= end ? drop_address(tun, address) : sources.push_back(address);
+    const bool has_sockets = std::ranges::count(source_rules_.sources(address.is_v4()), address) > 0;
+    clock_now() >= end && !has_sockets ? drop_address(tun, address) : sources.push_back(address);
   }
   ways_out_.set_addresses(sources);
 }
@@ -130,6 +132,7 @@ std::optional<NetworkFault> HostHooks::restore() {
   for (std::set<unsigned>* known : {&hooked_, &unwraps_})
     std::erase_if(*known, [&](unsigned index) { return !devices.contains(index); });
   std::erase_if(bare_devices_, [&](const auto& one) { return !devices.contains(one.first); });
+  source_rules_.review_sources();
   if (are_applied_) drop_former_addresses(tun, devices.at(tun));
   const auto [v4, v6] = ways_out_.look(tun, devices);
   programs_.map<uint32_t, bpf::HostDevices>("devices_map").put(0, {tun, v4.uplink, v6.uplink, own_});

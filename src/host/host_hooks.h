@@ -78,7 +78,7 @@ class HostHooks {
   const bool is_successor_ = hold_tables_.is_inherited();
   PortTargets targets_;
   TargetWatch target_watch_;
-  SourceRules source_rules_{services_, is_successor_};
+  SourceRules source_rules_;
   Netlink netlink_;
   Netlink packet_threads_netlink_;
   ExitMemory exit_memory_{programs_.share<ExitTable>("exit_table_map").data(), [this](const Endpoint& to) {

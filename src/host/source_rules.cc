@@ -71,7 +71,7 @@ void SourceRules::set_services(const std::vector<Service>& services) {
   }
 }
 
-std::vector<IpAddress> SourceRules::sources(bool v4) const {
+std::vector<IpAddress> SourceRules::given(bool v4) const {
   std::vector<IpAddress> found;
   for (const Service& service : services_) {
     if (const std::optional<IpAddress> source = source_for(service, v4)) found.push_back(*source);
@@ -79,11 +79,27 @@ std::vector<IpAddress> SourceRules::sources(bool v4) const {
   return found;
 }
 
+std::vector<IpAddress> SourceRules::sources(bool v4) const {
+  std::vector<IpAddress> all;
+  for (const std::vector<IpAddress>& some : {given(v4), former_.addresses()}) {
+    for (const IpAddress& one : some) {
+      if (one.is_v4() == v4 && std::ranges::count(all, one) == 0) all.push_back(one);
+    }
+  }
+  return all;
+}
+
+void SourceRules::review_sources() {
+  std::vector<IpAddress> present = given(true);
+  std::ranges::copy(given(false), std::back_inserter(present));
+  former_.follow(present);
+}
+
 void SourceRules::restore(bool v4) {
   if (std::exchange(may_have_others_, false)) {
     for (const bool family : {true, false}) netlink_.remove_rules(family);
   }
-  if (sources(v4).empty()) return;
+  if (given(v4).empty()) return;
   const std::optional<UsualRoute> usual = find_usual_route(netlink_, v4);
   const std::vector<uint8_t> route = usual && usual->to.bits == 0 ? usual->message : std::vector<uint8_t>{};
   const bool has_changed = !copied_.contains(v4) || copied_[v4] != route;

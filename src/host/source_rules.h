@@ -8,6 +8,7 @@
 // The programs in the kernel correct the source of whatever these rules do not cover, or cover wrongly.
 #pragma once
 
+#include "host/former_sources.h"
 #include "io/netlink.h"
 
 namespace ff {
@@ -15,21 +16,26 @@ namespace ff {
 class SourceRules {
  public:
   // A successor has its predecessor's services, and so leaves its rules in place.
-  SourceRules(std::vector<Service> services, bool is_successor)
-      : services_(std::move(services)), may_have_others_(!is_successor) {}
+  SourceRules(std::vector<Service> services, bool is_successor, const std::filesystem::path& state_dir)
+      : services_(std::move(services)), may_have_others_(!is_successor), former_(state_dir) {}
 
   // It removes the rules that are no longer wanted, and leaves the others in place.
   void set_services(const std::vector<Service>& services);
   // Puts right whatever is missing.
   void restore(bool v4);
-  // Those that the rules give to sockets.
+  // Those that the rules give to sockets, and then those that sockets may still have from earlier rules.
   std::vector<IpAddress> sources(bool v4) const;
+  // Before each use of that list.
+  void review_sources();
 
   static void remove();
 
  private:
+  std::vector<IpAddress> given(bool v4) const;
+
   std::vector<Service> services_;
   bool may_have_others_;
+  FormerSources former_;
   Netlink netlink_;
   std::map<bool, std::vector<uint8_t>> copied_;  // By whether it is IPv4's.
 };

@@ -8,11 +8,11 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from socket import AF_INET, AF_INET6, SOCK_DGRAM, socket
+from socket import AF_INET, AF_INET6, SO_REUSEADDR, SOCK_DGRAM, SOL_SOCKET, socket
 
 import pytest
 from harness import HERE, PROGRAM, SMALLEST_TOPOLOGY, TUN, BgpLab, Lab, read_greeting, wait_until
-from one_host import exchange
+from one_host import HOST, assert_both_hear, exchange, one_host_lab, restart_agent
 
 CHAT_PORT = 7100
 LOST_SITE = 2
@@ -153,3 +153,37 @@ def test_services_change_under_players_and_through_a_sites_loss(tmp_path: Path) 
                     talker.recv(1)
             wait_until(lambda: routes_to_ipv6(lab) == 0, "the removed address is withdrawn")
             assert str(CHAT_PORT) not in lab.run(CHAT_HOST, "ip", "-6", "rule")
+
+
+def test_connected_sockets_outlive_their_services_first_address(tmp_path: Path) -> None:
+    first = {AF_INET: "203.0.113.9", AF_INET6: "2001:db8:9::9"}
+    with one_host_lab(tmp_path) as lab, contextlib.ExitStack() as stack:
+        used = list(lab.vips.values())
+        apply(lab, service("game", [*first.values(), *used], CHAT_PORT))
+        sessions = []
+        for family, address in first.items():
+            server = stack.enter_context(lab.open(family, SOCK_DGRAM, place=HOST))
+            server.setsockopt(SOL_SOCKET, SO_REUSEADDR, 1)
+            server.bind(("", CHAT_PORT))
+            player = stack.enter_context(lab.connect(family, SOCK_DGRAM, port=CHAT_PORT))
+            player.send(b"join")
+            server.connect(server.recvfrom(9)[1])
+            assert server.getsockname()[0] == address
+            sessions.append((player, server))
+
+        def play() -> None:
+            for player, server in sessions:
+                assert_both_hear(player, server)
+
+        unused = service("other", ["203.0.113.10"], 1)
+        apply(lab, service("game", [*used, *first.values()], CHAT_PORT) + unused)
+        play()
+        apply(lab, service("game", used, CHAT_PORT))
+        restart_agent(lab)
+        play()
+        wait_until(
+            lambda: "203.0.113.10" not in lab.run(HOST, "ip", "address", "show", TUN),
+            "an unused address goes",
+            100,
+        )
+        play()
