@@ -287,6 +287,17 @@ TEST(Blocks, AUdpFlowThatGoesOnSendingKeepsItsServerThroughALongBlockAndAMove) {
   EXPECT_THAT(arcade.ended, testing::IsEmpty());
 }
 
+TEST(Blocks, AnIdleTcpConnectionHasItsFiveMinutesToo) {
+  Arcade arcade;
+  const Flow flow = arcade.open(1, one_client(kTcp)).at(0);
+  arcade.run_for(110s);
+  arcade.block({{Prefix::everything(true)}});
+  arcade.run_for(299s);
+  EXPECT_FALSE(arcade.ended.contains(flow));
+  arcade.run_for(20s);
+  EXPECT_TRUE(arcade.ended.contains(flow));
+}
+
 TEST(Blocks, AFloodFromABlockedNetworkDrawsFewAnswersAndNoVote) {
   Arcade arcade;
   arcade.block({{Prefix::everything(true)}});

@@ -6,6 +6,9 @@ namespace {
 constexpr Seconds kKeepaliveIdle{120};
 constexpr Seconds kKeepaliveInterval{15};
 constexpr uint8_t kKeepalives = 12;
+constexpr Seconds kBlockOutlived{300};
+constexpr uint8_t kKeepalivesWithBlocks =
+    25;  // Enough for that and four tries, however often the list changes.
 constexpr uint8_t kKeepalivesByProbe = 3;
 constexpr uint8_t kKeepalivesAfterOverload = 4;
 
@@ -13,6 +16,13 @@ constexpr uint8_t kKeepalivesAfterOverload = 4;
 
 Seconds Keepalives::due_at(const Hold& hold) {
   return hold.heard_at + kKeepaliveIdle + kKeepaliveInterval * hold.keepalives;
+}
+
+// A block drops the client's answers, and may have begun just as the first was due.
+bool Keepalives::may_be_silenced(const Hold& hold, Seconds now) const {
+  const Seconds grace =
+      rules_.blocks(hold.flow) ? kBlockOutlived : kKeepaliveInterval * kKeepalivesAfterOverload;
+  return Time{now} <= rules_.blocks_changed_at() + grace + 1s;
 }
 
 // A keepalive needs the server's window, which BSD clients believe, and its timestamp, without which a client
@@ -31,7 +41,7 @@ void Keepalives::keep_alive(Hold& hold, Seconds now, bool quorum_in_sight) {
     --hold.keepalives;
     hold.heard_at += kKeepaliveInterval;
   }
-  if (hold.keepalives++ < kKeepalives) {
+  if (hold.keepalives++ < (may_be_silenced(hold, now) ? kKeepalivesWithBlocks : kKeepalives)) {
     // A server that defers its accept would answer with a timestamp that it refuses when the client echoes
     // it.
     if (hold.is_unused() && hold.keepalives <= kKeepalivesByProbe) return ends_.probe_client(hold);

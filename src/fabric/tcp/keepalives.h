@@ -8,8 +8,9 @@ namespace ff {
 
 class Keepalives {
  public:
-  Keepalives(const Clocks& clocks, Counters& counters, const LentHolds& lent, const TcpEnds& ends)
-      : clocks_(clocks), counters_(counters), lent_(lent), ends_(ends) {}
+  Keepalives(const Clocks& clocks, const Rules& rules, Counters& counters, const LentHolds& lent,
+             const TcpEnds& ends)
+      : clocks_(clocks), rules_(rules), counters_(counters), lent_(lent), ends_(ends) {}
 
   // Both are for an open connection.
   static Seconds due_at(const Hold& hold);
@@ -17,7 +18,10 @@ class Keepalives {
   void note_overload() { overloaded_at_ = clocks_.awake(); }
 
  private:
+  bool may_be_silenced(const Hold& hold, Seconds now) const;
+
   const Clocks& clocks_;
+  const Rules& rules_;
   Counters& counters_;
   const LentHolds& lent_;
   const TcpEnds& ends_;

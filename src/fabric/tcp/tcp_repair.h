@@ -20,7 +20,7 @@ struct TcpRepair {
         deaf_servers(node, table, lent, ends),
         receipts(node.clocks),
         young_clients(node, table, ends),
-        keepalives(node.clocks, node.counters, lent, ends),
+        keepalives(node.clocks, node.rules, node.counters, lent, ends),
         lost_resets(node, table, lent, ends) {}
 
   TcpEnds ends;
