@@ -187,6 +187,26 @@ TEST_F(ProbesTest, WithNoIsnTheProbeIsABareAck) {
   EXPECT_EQ(reset_, clients_);
 }
 
+// Where the client's window begins.
+class ProbesWithNoIsn : public ProbesTest, public testing::WithParamInterface<uint32_t> {};
+
+// The client takes an ACK in its window for an old one, and its NAT drops one beyond.
+TEST_P(ProbesWithNoIsn, DrawAnAnswerThroughANatWhereverTheWindowLies) {
+  constexpr int32_t kWindow = 1 << 28;
+  connect(/*servers_answer=*/false);
+  stop_host();
+  answer_probes(1600ms, [](const Packet& probe) {
+    const bool passes_nat = static_cast<int32_t>(probe.seq - GetParam() - kWindow) < 0;
+    const bool is_in_window = probe.seq - GetParam() < kWindow;
+    return passes_nat && !is_in_window ? std::optional(kAsOpen(probe)) : std::nullopt;
+  });
+  EXPECT_EQ(reset_, clients_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Windows, ProbesWithNoIsn,
+                         testing::Values(0, 0x2aaa'aa00, 0x5555'5500, 0x7fff'ff00, 0xaaaa'aa00, 0xd555'5500,
+                                         0xffff'ff00));
+
 TEST_F(ProbesTest, AClientThatMayStillBeConnectingHearsNothing) {
   connect(/*servers_answer=*/false);
   stop_host();

@@ -57,9 +57,8 @@ Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
     if (has(key.flow)) {
       open(key, syn, next.received);
     } else {
-      // The SYN may be a late copy, and a SYN-ACK would harm an open connection. conntrack passes the RST
-      // only if the ACK's seq is 0.
-      node_.notifier.probe(key.flow, {.client = syn.seq - distance(key)}, Counter::kProbeAddressProof);
+      // The SYN may be a late copy, and a SYN-ACK would harm an open connection.
+      node_.notifier.challenge(key.flow, syn.seq - distance(key));
     }
   }
   return std::min(due(unasked_), due(asked_));

@@ -74,11 +74,24 @@ void Notifier::turn_away(const Packet& packet) {
   send({packet.flow, {.seq = packet.ack, .flags = tcp::kRst}});
 }
 
-// A BSD client may take the window from a bare ACK, so it is not zero.
+// A client answers a bare ACK only outside its window, and a NAT passes none beyond it. Of three numbers that
+// are a third of the way round apart, one lies behind the window. The last is 0, as a challenge's is.
 void Notifier::probe(const Flow& flow, Isns isns, Counter why) {
+  constexpr uint32_t kThird = UINT32_MAX / 3;
   counters_.add(why);
-  const uint8_t flags = isns.known ? tcp::kSyn | tcp::kAck : tcp::kAck;
-  send({flow, {.seq = isns.server, .ack = isns.client, .flags = flags, .window = UINT16_MAX}});
+  if (isns.known) return send_probe(flow, isns.server, isns.client, tcp::kSyn | tcp::kAck);
+  for (const uint32_t seq : {2 * kThird, kThird, 0U}) send_probe(flow, seq, isns.client, tcp::kAck);
+}
+
+// conntrack passes a connecting client's RST only if the last ACK's seq was 0.
+void Notifier::challenge(const Flow& flow, uint32_t ack) {
+  counters_.add(Counter::kProbeAddressProof);
+  send_probe(flow, 0, ack, tcp::kAck);
+}
+
+// A BSD client may take the window from a bare ACK, so it is not zero.
+void Notifier::send_probe(const Flow& flow, uint32_t seq, uint32_t ack, uint8_t flags) {
+  send({flow, {.seq = seq, .ack = ack, .flags = flags, .window = UINT16_MAX}});
 }
 
 void Notifier::probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why) {

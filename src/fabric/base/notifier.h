@@ -48,8 +48,10 @@ class Notifier {
   // An open client answers a probe with an ACK, and a connecting or closed one with a RST whose sequence
   // number is the probe's ack. Only a SYN-ACK is sure to pass a NAT, but one with the wrong numbers harms
   // some TCPs: see "Probes" in docs/internals/protocol.md. So the form depends on what is known. A SYN-ACK
-  // with the server's own ISN, or a bare ACK if that is unknown. Neither acknowledges anything.
+  // with the server's own ISN, or bare ACKs if that is unknown. Neither acknowledges anything.
   void probe(const Flow& flow, Isns isns, Counter why);
+  // One bare ACK, for a client that is connecting.
+  void challenge(const Flow& flow, uint32_t ack);
   // A SYN-ACK beyond any window, for a client that has just sent these numbers.
   void probe_sender(const Flow& flow, uint32_t seq, uint32_t ack, Counter why);
   // An ICMP host-unreachable, which ends nothing: see tcp/nudger.h.
@@ -84,6 +86,7 @@ class Notifier {
   };
 
   void send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
+  void send_probe(const Flow& flow, uint32_t seq, uint32_t ack, uint8_t flags);
   void record(EndingLog& log, const Ending& ending);
   void refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats);
   void send(Notice notice);
