@@ -23,7 +23,9 @@ Ingress::Ingress(Node& node, Home& home)
       lookups_({node, home.seats(), cache_, budget_}, openings_, home.votes()),
       joiner_(node, home.seats()),
       answers_(kAnswersPerSecond, kAnswersPerSecond / 10),
-      larger_answers_(kLargerAnswersPerSecond, kLargerAnswersPerSecond) {}
+      larger_answers_(kLargerAnswersPerSecond, kLargerAnswersPerSecond) {
+  node.notifier.budget().trust([this](const Flow& flow) { return admission().guard().is_known(flow); });
+}
 
 // Packets go a group at a time, and each step has a short loop of its own, so that the processor overlaps
 // their waits for memory. One group's table entries load while the group before it is steered.

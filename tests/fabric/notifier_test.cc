@@ -79,6 +79,24 @@ TEST_F(NotifierTest, AGoodbyeGoesWithAServicesIcmpErrorsButNotInAFlood) {
   EXPECT_EQ(sent_, 7);
 }
 
+TEST_F(NotifierTest, AnEndedFlowThatGoesOnSendingGetsFewerBytesBack) {
+  constexpr size_t kDatagrams = 100'000;
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  const Owned empty = udp_packet(flow, 0);
+  for (size_t sent = 0; sent < kDatagrams; ++sent, now_ += 10us) {
+    notifier_.hear(parse_packet(empty, Direction::kToServer));
+    notifier_.reset(flow, 0, Proof::kDead, kHost);
+    notifier_.tick([](NodeId) { return true; });
+  }
+  EXPECT_GT(sent_, kDatagrams / 4);
+  EXPECT_LE(sent_, kDatagrams / 2);  // An error is twice as long.
+
+  sent_ = 0;
+  notifier_.reset(flow_from(2, Protocol::kUdp), 0, Proof::kGone, kHost);
+  notifier_.refuse(flow_from(3, Protocol::kUdp), 0, msg::Refusal::kNoBackend);
+  EXPECT_EQ(sent_, 2) << "its neighbours are told as ever";
+}
+
 TEST_F(NotifierTest, AResentSynIsNoNewRefusalButANewIsnIs) {
   for (const uint32_t isn : {5, 5, 6}) notifier_.refuse(numbered(1), isn, msg::Refusal::kBusy);
   EXPECT_EQ(counters_[Counter::kRefusedBusy], 2);

@@ -43,6 +43,8 @@ class EndingLog {
     return true;
   }
 
+  bool has(const Flow& flow) const { return newest_.contains(absl::HashOf(flow)); }
+
   // The oldest first.
   const std::deque<Ending>& entries() const { return entries_; }
 

@@ -1,6 +1,7 @@
 #include "fabric/base/notifier.h"
 
 #include "fabric/base/timing.h"
+#include "packet/headers.h"
 
 namespace ff {
 namespace {
@@ -16,19 +17,23 @@ constexpr std::array kRefusalCounters{Counter::kRefusedNoBackend, Counter::kRefu
                                       Counter::kRefusedBusy,      Counter::kRefusedTimeout,
                                       Counter::kRefusedLimited,   Counter::kRefusedBlocked};
 
+size_t reset_bytes(const Flow& flow) { return headers::ip_bytes(flow.is_v4()) + headers::kTcpBytes; }
+
 }  // namespace
 
 // A tuple that is gone may be forged, and its owner gets no more packets than were sent in its name. An ICMP
 // error is repeated only if a dead host's votes keep the tuple's next flow from opening.
 void Notifier::send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
+  // An open flow has one end, and its client must hear of that whatever others send.
+  const auto cost = flow.is_tcp() || !resets_.has(flow) ? std::nullopt : std::optional(AnswerBudget::kExtra);
   const bool repeated = proof == Proof::kDead || (proof == Proof::kCut && flow.is_tcp());
-  send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0, false, host});
+  send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0, false, cost, host});
   if (proof == Proof::kDead && flow.is_tcp()) later_resets_.add(flow, seq, host, now_);
 }
 
 void Notifier::reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
-  record(resets_, {flow, kResetCounters[static_cast<size_t>(proof)], host, 0, now_});
   send_reset(flow, seq, proof, host);
+  record(resets_, {flow, kResetCounters[static_cast<size_t>(proof)], host, 0, now_});
 }
 
 bool Notifier::reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, NodeId host, bool spares_copies) {
@@ -48,27 +53,40 @@ void Notifier::reset_unheard(const Flow& flow, uint32_t seq, Counter why) {
   send({flow, {.seq = seq, .flags = tcp::kRst}, kResetRepeats});
 }
 
-void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { refuse(flow, isn, why, 0); }
+void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { send(refusal(flow, isn, why)); }
+
+void Notifier::refuse_ahead(const Flow& flow, uint32_t isn, Counter why) {
+  const Notice notice = refusal(flow, isn, why);
+  if (!flow.is_tcp() || affords(notice, reset_bytes(flow))) send(notice);
+}
 
 // Some kinds come in bulk, and to addresses that may be forged.
 void Notifier::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
   const bool in_bulk = is_for_want_of_a_turn(why) || why == msg::Refusal::kNoBackend;
-  refuse(flow, isn, kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)],
-         flow.is_tcp() && !in_bulk ? 1 : 0);
+  Notice notice =
+      refusal(flow, isn, kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)]);
+  if (flow.is_tcp() && !in_bulk && budget_.spend(flow, reset_bytes(flow), AnswerBudget::kExtra, now_))
+    notice.repeats = 1;
+  send(notice);
 }
 
-void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats) {
+Notifier::Notice Notifier::refusal(const Flow& flow, uint32_t isn, Counter why) {
   const bool in_bulk =
       why == Counter::kRefusedBusy || why == Counter::kRefusedLimited || why == Counter::kRefusedBlocked;
+  bool is_news = true;
   if (in_bulk && flow.is_tcp() && !logged_as_busy_.take(now_)) {
     counters_.add(why);
   } else {
-    record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
+    is_news = record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
   }
-  send({flow, {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck}, repeats, in_bulk});
+  return {.flow = flow,
+          .segment = {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck},
+          .in_bulk = in_bulk,
+          .cost = is_news ? AnswerBudget::kNews : AnswerBudget::kExtra};
 }
 
 void Notifier::turn_away(const Packet& packet) {
+  hear(packet);
   if (!packet.has(tcp::kAck)) return refuse(packet.flow, packet.end_seq() - 1, Counter::kRefusedNoService);
   record(refusals_, {packet.flow, Counter::kRefusedNoService, NodeId::kNone, 0, now_});
   send({packet.flow, {.seq = packet.ack, .flags = tcp::kRst}});
@@ -105,8 +123,14 @@ void Notifier::nudge(const Flow& flow, uint32_t quoted_seq) {
                                                                Unreachable::kHost, quoted_seq));
 }
 
-void Notifier::record(EndingLog& log, const Ending& ending) {
-  if (log.add(ending)) counters_.add(ending.cause);
+bool Notifier::record(EndingLog& log, const Ending& ending) {
+  const bool is_news = log.add(ending);
+  if (is_news) counters_.add(ending.cause);
+  return is_news;
+}
+
+bool Notifier::affords(const Notice& notice, size_t bytes) {
+  return !notice.cost || budget_.spend(notice.flow, bytes, *notice.cost, now_);
 }
 
 // A moved flow that is refused cannot be told from a new one, so both get it.
@@ -115,7 +139,8 @@ void Notifier::say_goodbye(const Notice& notice) {
   const std::optional<ServiceId> service = find_service(services_, flow);
   if (!service || services_[*service].udp_goodbye.empty()) return;
   std::array<uint8_t, kMaxHeaderBytes + kMaxGoodbyeBytes> buffer;
-  emit(notice, build_udp(buffer, flow, Direction::kToClient, services_[*service].udp_goodbye));
+  const Bytes goodbye = build_udp(buffer, flow, Direction::kToClient, services_[*service].udp_goodbye);
+  if (!notice.cost || budget_.spend(flow, goodbye.size(), AnswerBudget::kExtra, now_)) emit(notice, goodbye);
 }
 
 // Of the ICMP errors, those that may be repeated may also come late.
@@ -136,8 +161,10 @@ void Notifier::send(Notice notice) {
     } while (notice.repeats-- > 0 && copies_.take(now_));
     return;
   }
+  const Bytes error = build_unreachable(buffer, flow, Direction::kToClient, Unreachable::kPort);
+  if (!affords(notice, error.size())) return;
   if (!notice.in_bulk) say_goodbye(notice);
-  emit(notice, build_unreachable(buffer, flow, Direction::kToClient, Unreachable::kPort));
+  emit(notice, error);
   if (notice.repeats == 0 || repeats_.size() >= kMostRepeatsWaiting) return;
   --notice.repeats;
   notice.due = now_ + kBeat;

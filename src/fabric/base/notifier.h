@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 
+#include "fabric/base/answer_budget.h"
 #include "fabric/base/ending_log.h"
 #include "fabric/base/later_resets.h"
 #include "fabric/base/ports.h"
@@ -40,10 +41,18 @@ class Notifier {
   void reset_unheard(const Flow& flow, uint32_t seq, Counter why = Counter::kResetUnanswered);
   // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.
   void refuse(const Flow& flow, uint32_t isn, Counter why);
+  // The same at a gate. It only saves the client time, since the ingress refuses it too at its deadline.
+  void refuse_ahead(const Flow& flow, uint32_t isn, Counter why);
   // The same after a round. Most TCP clients are told twice, since their next SYN may be too late.
   void refuse(const Flow& flow, uint32_t isn, msg::Refusal why);
   // Answers a packet, other than a RST, for a port of no service.
   void turn_away(const Packet& packet);
+
+  // For a packet that may draw an answer, which it then pays for.
+  void hear(const Packet& packet) {
+    if (packet.kind == PacketKind::kUdp) budget_.earn(packet.flow, packet.bytes.size());
+  }
+  AnswerBudget& budget() { return budget_; }
 
   // An open client answers a probe with an ACK, and a connecting or closed one with a RST whose sequence
   // number is the probe's ack. Only a SYN-ACK is sure to pass a NAT, but one with the wrong numbers harms
@@ -80,15 +89,19 @@ class Notifier {
     Flow flow;
     Segment segment;  // Unless the flow is UDP.
     uint32_t repeats = 0;
-    bool in_bulk = false;  // As in a flood, which a goodbye would amplify.
+    bool in_bulk = false;  // As in an overload, which has no time for a goodbye.
+    std::optional<AnswerBudget::Kind> cost;
     NodeId host = NodeId::kNone;
     Time due{};
   };
 
   void send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
   void send_probe(const Flow& flow, uint32_t seq, uint32_t ack, uint8_t flags);
-  void record(EndingLog& log, const Ending& ending);
-  void refuse(const Flow& flow, uint32_t isn, Counter why, uint32_t repeats);
+  // False if the client is only being told again.
+  bool record(EndingLog& log, const Ending& ending);
+  // It is recorded, and yet to be sent.
+  Notice refusal(const Flow& flow, uint32_t isn, Counter why);
+  bool affords(const Notice& notice, size_t bytes);
   void send(Notice notice);
   void emit(const Notice& notice, Bytes packet);
   void say_goodbye(const Notice& notice);

@@ -121,7 +121,7 @@ bool GateAdmission::is_repeated_syn(const msg::Admit& admit, const Hold& hold, c
 }
 
 void GateAdmission::refuse(const Key& key, uint32_t isn, Counter why) {
-  node_.notifier.refuse(key.flow, isn, why);
+  node_.notifier.refuse_ahead(key.flow, isn, why);
   homes_.release_later(key);
 }
 

@@ -45,6 +45,7 @@ void Cases::take(Case& open_case, const Packet& packet, Time received, DatagramN
   if (!node_.peers.has_quorum() && packet.payload.empty() && reports_old_byte(packet))
     return node_.counters.add(Counter::kDropNoRoute);
   open_case.backlog.keep(node_, budget_, packet.bytes, received, name);
+  node_.notifier.hear(packet);
   open_case.quiet = false;
   const std::optional<Evidence> evidence = evidence_in(packet);
   if (!evidence) return;
