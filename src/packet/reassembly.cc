@@ -38,7 +38,7 @@ class Partial {
   Partial(Key key, Time started) : key_(std::move(key)), started_(started) {}
 
   // False if the fragment contradicts those before it (RFC 5722).
-  bool add(const Packet& fragment, const headers::IpLayer& ip) {
+  bool add(const Packet& fragment, const headers::IpLayer& ip, uint64_t stamp) {
     const size_t begin = ip.fragment_offset;
     const size_t end = begin + fragment.payload.size();
     if (!ip.more_fragments) {
@@ -50,11 +50,13 @@ class Partial {
 
     const auto next = pieces_.lower_bound(begin);
     if (next != pieces_.end() && next->first < end) {
-      return next->first == begin && std::ranges::equal(next->second, fragment.payload);
+      return next->first == begin && std::ranges::equal(next->second.payload(), fragment.payload);
     }
     if (next != pieces_.begin() && end_of(*std::prev(next)) > begin) return false;
 
-    pieces_.try_emplace(next, begin, fragment.payload.begin(), fragment.payload.end());
+    const Bytes packet = fragment.bytes.first(ip.header_bytes + fragment.payload.size());
+    pieces_.try_emplace(next, begin, Kept{{packet.begin(), packet.end()}, ip.header_bytes, stamp});
+    cost_bytes_ += packet.size() + kPieceOverheadBytes;
     received_bytes_ += fragment.payload.size();
     ecn_seen_.set(fragment.bytes[1] >> ecn_shift(ip.v4) & 3U);
     if (begin == 0) keep_header(fragment, ip);
@@ -70,7 +72,7 @@ class Partial {
     const bool v4 = std::get<0>(key_).is_v4();
     whole = header_;
     if (ecn_seen_[kCongested]) whole[1] |= kCongested << ecn_shift(v4);
-    for (const auto& [offset, piece] : pieces_) whole.insert(whole.end(), piece.begin(), piece.end());
+    for (const auto& [offset, piece] : pieces_) whole.insert(whole.end(), piece.payload().begin(), piece.payload().end());
     if (v4) {
       store_be(&whole[2], static_cast<uint16_t>(whole.size()));
       store_be<uint16_t>(&whole[6], 0);
@@ -83,14 +85,22 @@ class Partial {
 
   const Key& key() const { return key_; }
   Time started() const { return started_; }
-  size_t cost_bytes() const {
-    return kPacketOverheadBytes + header_.size() + received_bytes_ + pieces_.size() * kPieceOverheadBytes;
+  size_t cost_bytes() const { return cost_bytes_ + header_.size(); }
+  void each(Reassembly::Visit visit) const {
+    for (const auto& [offset, piece] : pieces_) visit({piece.packet, started_, piece.stamp});
   }
 
  private:
-  using Pieces = std::map<size_t, std::vector<uint8_t>>;  // By offset.
+  struct Kept {
+    Bytes payload() const { return Bytes(packet).subspan(header_bytes); }
 
-  static size_t end_of(const Pieces::value_type& piece) { return piece.first + piece.second.size(); }
+    std::vector<uint8_t> packet;
+    size_t header_bytes;
+    uint64_t stamp;
+  };
+  using Pieces = std::map<size_t, Kept>;  // By offset.
+
+  static size_t end_of(const Pieces::value_type& piece) { return piece.first + piece.second.payload().size(); }
 
   void keep_header(const Packet& first, const headers::IpLayer& ip) {
     const Bytes header = first.bytes.first(ip.header_bytes - (ip.v4 ? 0 : headers::kFragmentBytes));
@@ -104,6 +114,7 @@ class Partial {
   Pieces pieces_;
   std::bitset<4> ecn_seen_;
   size_t received_bytes_ = 0;
+  size_t cost_bytes_ = kPacketOverheadBytes;
   size_t length_ = 0;  // 0 until the last piece has come.
 };
 
@@ -134,6 +145,11 @@ struct Reassembly::State {
     partials.erase(partial);
   }
 
+  void take_out(Position partial, Visit visit) {
+    partial->each(visit);
+    forget(partial);
+  }
+
   void trim(Time now) {
     while (!partials.empty() && (used_bytes > max_bytes || now - partials.front().started() > patience)) {
       forget(partials.begin());
@@ -146,7 +162,7 @@ Reassembly::Reassembly(size_t max_bytes, Duration patience)
 
 Reassembly::~Reassembly() = default;
 
-std::optional<Bytes> Reassembly::add(const Packet& fragment, Time now) {
+std::optional<Bytes> Reassembly::add(const Packet& fragment, Time now, uint64_t stamp) {
   if (fragment.kind != PacketKind::kFragment || fragment.payload.empty()) return std::nullopt;
   const headers::IpLayer ip = headers::read_ip(fragment.bytes);
   if (ip.more_fragments && fragment.payload.size() % 8 != 0) return std::nullopt;
@@ -155,7 +171,7 @@ std::optional<Bytes> Reassembly::add(const Packet& fragment, Time now) {
   state.trim(now);
   const auto partial = state.find_or_start(key_of(fragment, ip), now);
   const size_t cost_before = partial->cost_bytes();
-  const bool consistent = partial->add(fragment, ip);
+  const bool consistent = partial->add(fragment, ip, stamp);
   state.used_bytes += partial->cost_bytes() - cost_before;
   if (consistent && !partial->complete()) {
     state.trim(now);
@@ -168,6 +184,24 @@ std::optional<Bytes> Reassembly::add(const Packet& fragment, Time now) {
 
 bool Reassembly::unfinished(const Packet& fragment) const {
   return state_->index.contains(key_of(fragment, headers::read_ip(fragment.bytes)));
+}
+
+void Reassembly::take_out(const Packet& fragment, Visit visit) {
+  const auto found = state_->index.find(key_of(fragment, headers::read_ip(fragment.bytes)));
+  if (found != state_->index.end()) state_->take_out(found->second, visit);
+}
+
+void Reassembly::take_out_begun_by(Time time, Visit visit) {
+  while (!state_->partials.empty() && state_->partials.front().started() <= time)
+    state_->take_out(state_->partials.begin(), visit);
+}
+
+void Reassembly::each(Visit visit) const {
+  for (const Partial& partial : state_->partials) partial.each(visit);
+}
+
+std::optional<Time> Reassembly::oldest() const {
+  return state_->partials.empty() ? std::nullopt : std::optional(state_->partials.front().started());
 }
 
 size_t Reassembly::used_bytes() const { return state_->used_bytes; }

@@ -1,25 +1,22 @@
 #include "fabric/connection/joiner.h"
 
 #include "packet/fragment.h"
+#include "packet/headers.h"
 
 namespace ff {
 namespace {
 
-constexpr size_t kReassemblyBytes = size_t{16} << 20;
-constexpr size_t kOwnBytes = size_t{4} << 20;
-constexpr size_t kMostWaitingBytes = size_t{1} << 20;  // This also bounds what a flood sends between sites.
 constexpr Duration kLocalPatience = 30ms;
+
+bool is_first(const Packet& piece) { return headers::read_ip(piece.bytes).fragment_offset == 0; }
 
 }  // namespace
 
-Joiner::Joiner(Node& node, const Seats& seats)
-    : node_(node), seats_(seats), own_(kOwnBytes, kDeadline), reassembly_(kReassemblyBytes, kDeadline) {}
-
-Key Joiner::key_of(const Packet& piece) const {
+ShardId Joiner::shard_of(const Packet& piece) const {
   Flow pieces = piece.flow;
   pieces.client.port = static_cast<uint16_t>(piece.fragment_id);
   pieces.service.port = static_cast<uint16_t>(piece.fragment_id >> 16);
-  return node_.hasher.key(pieces);
+  return node_.hasher.key(pieces).shard;
 }
 
 NodeId Joiner::joiner_of(ShardId shard, size_t first_site) const {
@@ -32,29 +29,20 @@ NodeId Joiner::joiner_of(ShardId shard, size_t first_site) const {
   return home != NodeId::kNone ? home : seats_.first_live_home(shard, first_site);
 }
 
+bool& Joiner::is_scattered(const Packet& piece) {
+  return scattered_[node_.hasher.key({{piece.flow.client.address}, {piece.flow.service.address}}).hash];
+}
+
 std::optional<Bytes> Joiner::take(const Packet& piece, Time received) {
-  Time& joined_until = joined_until_[key_of(piece).hash];
-  if (const std::optional<Bytes> whole = own_.add(piece, node_.now())) {
-    joined_until = node_.now() + kDeadline;
-    return marked_as_joined(*whole, marked_);
+  bool& scattered = is_scattered(piece);
+  scattered = scattered && is_first(piece);
+  const bool stays = is_first(piece) ? !scattered : begun_.unfinished(piece);
+  if (stays) {
+    leaving_.take_out(piece, [&](const Reassembly::Piece& early) {
+      begun_.add(parse_packet(early.packet, Direction::kToServer), node_.now(), early.stamp);
+    });
   }
-  if (node_.now() < joined_until) return std::nullopt;
-  const Ballot dated = node_.clocks.ballot() - (node_.now() - received);
-  fresh_.add({node_.now(), dated, {piece.bytes.begin(), piece.bytes.end()}});
-  if (fresh_.bytes >= kMostWaitingBytes) pass_on_fresh();
-  return std::nullopt;
-}
-
-void Joiner::pass_on_fresh() {
-  while (const std::optional<Piece> piece = fresh_.take_if_came_by(node_.now())) {
-    if (const Packet packet = piece->packet(); own_.unfinished(packet)) pass_on(packet, piece->received);
-  }
-}
-
-void Joiner::pass_on(const Packet& piece, Ballot received) {
-  const NodeId home = joiner_of(key_of(piece).shard, node_.self.site);
-  if (home == NodeId::kNone) return node_.counters.add(Counter::kDropNoRoute);
-  node_.transport.send(home, msg::Fragment{received, piece.bytes});
+  return add(stays ? begun_ : leaving_, piece, node_.clocks.ballot() - (node_.now() - received));
 }
 
 std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
@@ -64,60 +52,61 @@ std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
   }
   const Packet piece = parse_packet(fragment.packet, Direction::kToServer);
   if (piece.kind != PacketKind::kFragment) return std::nullopt;
-  const std::optional<Bytes> whole = reassembly_.add(piece, node_.now());
-  if (whole) return marked_as_joined(*whole, marked_);
-  waiting_.add({node_.now(), fragment.received, {piece.bytes.begin(), piece.bytes.end()}});
-  return std::nullopt;
+  const ShardId shard = shard_of(piece);
+  const bool is_last = joiner_of(shard, shard) == node_.self.id;
+  return add(is_last ? as_last_home_ : as_local_home_, piece, fragment.received);
+}
+
+std::optional<Bytes> Joiner::add(Reassembly& place, const Packet& piece, Ballot received) {
+  const std::optional<Bytes> whole = place.add(piece, node_.now(), static_cast<uint64_t>(received));
+  return whole ? std::optional(marked_as_joined(*whole, marked_)) : std::nullopt;
+}
+
+void Joiner::pass_to_local_home(const Reassembly::Piece& piece) {
+  send(joiner_of(shard_of(parse_packet(piece.packet, Direction::kToServer)), node_.self.site), piece);
+}
+
+void Joiner::pass_to_last_home(const Reassembly::Piece& piece) {
+  if (!between_sites_.open(node_.now())) return node_.counters.add(Counter::kDropNoRoom);
+  between_sites_.spend(node_.now(), piece.packet.size());
+  const ShardId shard = shard_of(parse_packet(piece.packet, Direction::kToServer));
+  send(joiner_of(shard, shard), piece);
+}
+
+void Joiner::send(NodeId home, const Reassembly::Piece& piece) {
+  if (home == NodeId::kNone) return node_.counters.add(Counter::kDropNoRoute);
+  node_.transport.send(home, msg::Fragment{Ballot{piece.stamp}, piece.packet});
 }
 
 Time Joiner::tick() {
-  pass_on_fresh();
-  while (std::optional<Piece> piece = waiting_.take_if_came_by(node_.now() - kLocalPatience)) {
-    const Packet packet = piece->packet();
-    if (!reassembly_.unfinished(packet)) continue;
-    const ShardId shard = key_of(packet).shard;
-    const NodeId home = joiner_of(shard, shard);
-    if (home != node_.self.id) node_.transport.send(home, msg::Fragment{piece->received, packet.bytes});
-    overdue_.add(std::move(*piece));
+  const Time overdue = node_.now() - kLocalPatience;
+  leaving_.take_out_begun_by(node_.now(), std::bind_front(&Joiner::pass_to_local_home, this));
+  begun_.take_out_begun_by(overdue, [this](const Reassembly::Piece& piece) {
+    const Packet packet = parse_packet(piece.packet, Direction::kToServer);
+    is_scattered(packet) = is_first(packet);
+    pass_to_local_home(piece);
+  });
+  as_local_home_.take_out_begun_by(overdue, std::bind_front(&Joiner::pass_to_last_home, this));
+  Time due = Time::max();
+  for (const std::optional<Time> oldest : {begun_.oldest(), as_local_home_.oldest()}) {
+    if (oldest) due = std::min(due, *oldest + kLocalPatience);
   }
-  while (overdue_.take_if_came_by(node_.now() - kDeadline)) {
-  }
-  return waiting_.pieces.empty() ? Time::max() : waiting_.pieces.front().came + kLocalPatience;
+  return due;
 }
 
 // A successor joins the unfinished packets' pieces anew.
 void Joiner::serialize(Archive& archive) {
-  archive(fresh_.pieces, fresh_.bytes);
-  for (const Piece& piece : fresh_.pieces) {
-    Archive::require(piece.packet().kind == PacketKind::kFragment);
-    if (archive.loading()) own_.add(piece.packet(), piece.came);
-  }
-  for (Pieces* kept : {&overdue_, &waiting_}) {
-    std::vector<Piece> unfinished;
-    std::ranges::copy_if(kept->pieces, std::back_inserter(unfinished),
-                         [&](const Piece& piece) { return reassembly_.unfinished(piece.packet()); });
-    archive(unfinished);
+  for (Reassembly* place : {&begun_, &leaving_, &as_local_home_, &as_last_home_}) {
+    std::vector<Reassembly::Piece> pieces;
+    place->each([&](const Reassembly::Piece& piece) { pieces.push_back(piece); });
+    archive(pieces);
     if (!archive.loading()) continue;
-    for (Piece& piece : unfinished) {
-      Archive::require(piece.packet().kind == PacketKind::kFragment);
-      reassembly_.add(piece.packet(), piece.came);
-      kept->add(std::move(piece));
+    for (const Reassembly::Piece& piece : pieces) {
+      const Packet packet = parse_packet(piece.packet, Direction::kToServer);
+      Archive::require(packet.kind == PacketKind::kFragment);
+      place->add(packet, piece.began, piece.stamp);
     }
   }
-}
-
-void Joiner::Pieces::add(Piece piece) {
-  if (bytes >= kMostWaitingBytes) return;
-  bytes += piece.bytes.size();
-  pieces.push_back(std::move(piece));
-}
-
-std::optional<Joiner::Piece> Joiner::Pieces::take_if_came_by(Time time) {
-  if (pieces.empty() || pieces.front().came > time) return std::nullopt;
-  Piece piece = std::move(pieces.front());
-  pieces.pop_front();
-  bytes -= piece.bytes.size();
-  return piece;
 }
 
 }  // namespace ff

@@ -1,10 +1,11 @@
-// Brings one packet's fragments together. If they all come to one ingress, it joins them at once, and the
-// packet keeps its place in its flow. But only the first has ports, so routers may spread them over several
-// forwarders, and even sites. So they also meet at a home chosen by their addresses and id: first in the site
+// Brings one packet's fragments together. If they all come to one ingress, it joins them, and the packet
+// keeps its place in its flow. But only the first has ports, so routers may spread them over several
+// forwarders, and even sites. They then meet at a home chosen by their addresses and id: first in the site
 // where they came, and if that leaves the packet unfinished, in one site that all agree on.
+//
+// A piece is in one place at a time. A copy that stayed behind would be joined to the next packet with its
+// id, and the players behind a NAT choose their ids apart. For the same reason no piece waits needlessly.
 #pragma once
-
-#include <deque>
 
 #include "fabric/cluster/seats.h"
 #include "packet/reassembly.h"
@@ -14,7 +15,7 @@ namespace ff {
 
 class Joiner {
  public:
-  Joiner(Node& node, const Seats& seats);
+  Joiner(Node& node, const Seats& seats) : node_(node), seats_(seats) {}
 
   // These take a fragment from the router, and one that was passed on to this forwarder. The whole packet is
   // valid until the next call.
@@ -24,37 +25,26 @@ class Joiner {
   void serialize(Archive& archive);
 
  private:
-  struct Piece {
-    Time came;
-    Ballot received;
-    std::vector<uint8_t> bytes;
+  static constexpr size_t kPlaceBytes = size_t{8} << 20;
 
-    Packet packet() const { return parse_packet(bytes, Direction::kToServer); }
-  };
-  // Oldest first, in a bounded amount of memory.
-  struct Pieces {
-    std::deque<Piece> pieces;
-    size_t bytes = 0;
-
-    void add(Piece piece);
-    std::optional<Piece> take_if_came_by(Time time);
-  };
-
-  void pass_on_fresh();
-  void pass_on(const Packet& piece, Ballot received);
-  Key key_of(const Packet& piece) const;
+  std::optional<Bytes> add(Reassembly& place, const Packet& piece, Ballot received);
+  void pass_to_local_home(const Reassembly::Piece& piece);
+  void pass_to_last_home(const Reassembly::Piece& piece);
+  void send(NodeId home, const Reassembly::Piece& piece);
+  ShardId shard_of(const Packet& piece) const;
   NodeId joiner_of(ShardId shard, size_t first_site) const;
+  bool& is_scattered(const Packet& piece);
 
   Node& node_;
   const Seats& seats_;
-  // Of the router's pieces alone. The piece that completes a packet is never passed on, so it is joined once.
-  Reassembly own_;
-  RecentNames<Time> joined_until_;  // Nor is a copy of it, while the home may have the others.
-  Pieces fresh_;                    // Until the next tick.
-  Reassembly reassembly_;
+  // Of the router's pieces: those whose rest may be right behind them, and the others, until the next tick.
+  Reassembly begun_{kPlaceBytes, kDeadline};
+  Reassembly leaving_{kPlaceBytes, kDeadline};
+  Reassembly as_local_home_{kPlaceBytes, kDeadline};
+  Reassembly as_last_home_{kPlaceBytes, kDeadline};
+  RecentNames<bool> scattered_;  // By address: its last first piece has waited here in vain.
+  TokenBucket between_sites_{32'000'000, 1'000'000};  // Bytes. It bounds what a flood sends there.
   std::vector<uint8_t> marked_;
-  Pieces waiting_;  // For the rest to come to this site.
-  Pieces overdue_;  // Kept only for a successor.
 };
 
 }  // namespace ff
