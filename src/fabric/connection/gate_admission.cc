@@ -13,6 +13,24 @@ Duration silence_of(const Node& node, NodeId id) {
   return peer == nullptr || node.peers.alive(*peer) ? Duration{} : node.peers.trouble(*peer) + kSuspectAfter;
 }
 
+uint64_t name_of(const msg::Admit& admit, const Hold& hold) {
+  return remix(remix(admit.id) + (uint64_t{static_cast<uint32_t>(admit.ingress)} << 32) +
+               static_cast<uint32_t>(hold.id));
+}
+
+// A server that has answered a SYN with a cookie may give its copy a socket with another ISN, which resets
+// the client.
+bool has_answered(const Hold& hold, const Packet& syn) {
+  return hold.has_seen_syn(syn.seq) &&
+         (hold.attempt == Hold::Attempt::kAnswered || (hold.open() && hold.attempt == Hold::Attempt::kNone));
+}
+
+// With Fast Open, a server that has closed the connection would read the SYN's data again.
+bool repeats_request(const Hold& hold, const Packet& packet, bool is_copy) {
+  if (!packet.is_syn() || packet.payload.empty()) return false;
+  return is_copy || (hold.state != Hold::State::kNone && hold.isn - packet.seq <= packet.payload.size());
+}
+
 }  // namespace
 
 GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
@@ -40,16 +58,22 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   if (turns_away(admit, key, packet, hold)) return;
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
+  const bool is_copy = !is_new && key.flow.is_tcp() && has_come_before(admit, *hold);
+  if (!is_new && repeats_request(*hold, packet, is_copy)) {
+    hold->on_lookup(to_seconds(node_.now()));
+    return node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
+  }
   if (is_new) {
     hold = finds_place(admit, key, packet.seq) ? begin_hold(key, packet) : nullptr;
     if (hold == nullptr) return;
+    first_admits_[static_cast<uint32_t>(hold->id)] = static_cast<uint32_t>(name_of(admit, *hold));
     if (admit.may_be_old && listing_.may_lack_flows() && !backends_.has_one_server(hold->backend))
       hold->lose_server();
   } else if (!hold->has_seen_syn(packet.seq) && must_leave(*hold)) {
     return refuse(key, packet.seq, Counter::kRefusedNoBackend);
   }
   const bool is_needless = key.flow.is_tcp()
-                               ? is_repeated_syn(admit, *hold, packet, is_new)
+                               ? is_copy && has_answered(*hold, packet)
                                : !delivery_.delivered().add(key, admit.name, /*is_first_of_hold=*/is_new);
   note_admitted(*hold, admit, packet);
   if (!is_needless) delivery_.deliver(*hold, packet);
@@ -104,20 +128,11 @@ void GateAdmission::note_admitted(Hold& hold, const msg::Admit& admit, const Pac
     hold.came_through(ingress->info, packet.seq);
 }
 
-// An ingress asks again if our answer is late. A server that has answered a SYN with a cookie may give its
-// copy a socket with another ISN, which resets the client.
-bool GateAdmission::is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet,
-                                    bool is_new) {
-  const uint64_t name = remix(remix(admit.id) + (uint64_t{static_cast<uint32_t>(admit.ingress)} << 32) +
-                              static_cast<uint32_t>(hold.id));
-  uint32_t& first = first_admits_[static_cast<uint32_t>(hold.id)];
-  if (is_new) {
-    first = static_cast<uint32_t>(name);
-    return false;
-  }
-  const bool is_copy = first == static_cast<uint32_t>(name) || std::exchange(later_admits_[name], true);
-  return is_copy && hold.has_seen_syn(packet.seq) &&
-         (hold.attempt == Hold::Attempt::kAnswered || (hold.open() && hold.attempt == Hold::Attempt::kNone));
+// An ingress asks again if our answer is late.
+bool GateAdmission::has_come_before(const msg::Admit& admit, const Hold& hold) {
+  const uint64_t name = name_of(admit, hold);
+  return first_admits_[static_cast<uint32_t>(hold.id)] == static_cast<uint32_t>(name) ||
+         std::exchange(later_admits_[name], true);
 }
 
 void GateAdmission::refuse(const Key& key, uint32_t isn, Counter why) {

@@ -34,7 +34,7 @@ class GateAdmission {
   Hold* begin_hold(const Key& key, const Packet& packet);
   std::optional<uint16_t> choose_backend(const Key& key, ServiceId service, const Packet& packet) const;
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
-  bool is_repeated_syn(const msg::Admit& admit, const Hold& hold, const Packet& packet, bool is_new);
+  bool has_come_before(const msg::Admit& admit, const Hold& hold);
   void refuse(const Key& key, uint32_t isn, Counter why);
 
   Node& node_;
