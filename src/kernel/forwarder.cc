@@ -28,6 +28,9 @@ BPF_MAP(routes, uint32_t, uint32_t, BPF_MAP_TYPE_ARRAY_OF_MAPS, kPiecesOfAThread
 // The stack has no room for a packet's headers.
 using Headers = std::array<uint32_t, wrapping_bytes(false) / sizeof(Word)>;
 BPF_MAP(scratch, uint32_t, Headers, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
+// By a datagram's addresses and id, the hash by which its first fragment chose a queue.
+constexpr uint32_t kFirstFragments = 1 << 14;
+BPF_MAP(first_fragments, uint32_t, uint32_t, BPF_MAP_TYPE_ARRAY, kFirstFragments);
 BPF_MAP(readings, uint32_t, Readings, BPF_MAP_TYPE_PERCPU_ARRAY, 1);
 
 namespace {
@@ -296,6 +299,23 @@ int take(Hook hook, bool is_joined) {
   return type == ETH_P_IPV6 ? take_family<false>(hook, is_joined) : Hook::kLeft;
 }
 
+// Only a datagram's first fragment names its flow. The others follow it, so that one thread joins them in
+// their flow's order.
+uint32_t hash_for_queue(const Headers& head, bool v4, SlotKey key, uint64_t seed) {
+  using namespace headers;
+  const uint32_t own = key.hash(seed);
+  const uint32_t word = __builtin_bswap32(v4 ? head[1] : head[kIpv6Bytes / sizeof(Word)]);
+  if (v4 ? (word & (kMoreFragments | kFragmentOffset)) == 0 : (head[1] >> 16 & 0xff) != kFragment) return own;
+  key.ports = v4 ? word >> 16 : head[kIpv6Bytes / sizeof(Word) + 1];
+  key.protocol = 0;
+  const uint32_t datagram = key.hash(seed);
+  uint32_t* first = first_fragments.find(datagram % kFirstFragments);
+  if (first == nullptr) return own;
+  if ((word & (v4 ? kFragmentOffset : kFragmentOffset << 3)) != 0) return load_once(*first) ^ datagram;
+  store_once(*first, own ^ datagram);  // So those with no first one are spread over the queues.
+  return own;
+}
+
 }  // namespace
 
 BPF_PROGRAM("xdp") int tunnelling_at_card(xdp_md* frame) { return take(AtCard(frame), false); }
@@ -320,8 +340,9 @@ BPF_PROGRAM("socket") int steering(__sk_buff* skb) {
   if (threads == nullptr || head == nullptr) return 0;
   const AtDevice hook(skb, *head);
   Glance packet;
-  if (!look_at<true>(hook, packet) && !look_at<false>(hook, packet)) return 0;
-  return static_cast<int>(threads->queue_of(packet.key.hash(threads->seed)));
+  const bool v4 = look_at<true>(hook, packet);
+  if (!v4 && !look_at<false>(hook, packet)) return 0;
+  return static_cast<int>(threads->queue_of(hash_for_queue(*head, v4, packet.key, threads->seed)));
 }
 
 // The forwarder runs this one itself, on a frame that has a TunnelProbe after its Ethernet header.
