@@ -82,6 +82,10 @@ void Ingress::steer_group(Group group, Time received) {
   if (!has_tuple(packet)) return handle_other(packet, received);
   if (node_.rules.judges_packets() && is_policed(packet)) return;
   if (cached == nullptr) return steer_unrouted(packet, key, received, name);
+  if (packet.kind == PacketKind::kUdp && cached->mark != 0) [[unlikely]] {
+    cached->mark = 0;
+    lookups_.on_opened(key.flow);  // What its case has kept goes first.
+  }
   if (!tunnel(packet, key, received, cached->route(), host, name) || packet.has(tcp::kRst)) return;
   cache_.renew(*cached);
   if (has_mark(packet)) cached->mark = mark_of(packet);

@@ -42,7 +42,7 @@ bool Passing::hold_with_earlier(const Key& key, const Packet& packet, Time recei
 
 // A cached route is the host's own word, so even a suspect host gets the packets.
 bool Passing::follow_cached_route(Case& open_case) {
-  const CachedRoute* cached = cache_.find(open_case.key);
+  CachedRoute* cached = cache_.find(open_case.key);
   const Peer* host = cached != nullptr ? node_.peers.find(cached->host) : nullptr;
   if (host == nullptr) return false;
   const Route route = cached->route();
@@ -50,7 +50,10 @@ bool Passing::follow_cached_route(Case& open_case) {
     resolve(open_case, route);
     return true;
   }
-  if (is_better_kept(node_, open_case, *host)) return false;
+  if (is_better_kept(node_, open_case, *host)) {
+    if (!open_case.key.flow.is_tcp() && !open_case.backlog.empty()) cache_.hold_back(open_case.key, *cached);
+    return false;
+  }
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
     node_.tunnel(route, kept.bytes, kept.name);
     node_.counters.add(Counter::kTunnelled);

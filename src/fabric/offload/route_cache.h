@@ -16,7 +16,7 @@ struct [[gnu::packed]] CachedRoute {
   HoldId hold;
   uint16_t used_at;  // In the cache's own ticks.
   Share share;       // In which the flow has a place, until it is confirmed.
-  uint16_t mark;     // Of the last packet that had one, or 0.
+  uint16_t mark;     // Of the last packet that had one, or 0. For UDP, 1 while a case may keep its datagrams.
 
   Route route() const { return {host, hold}; }
 };
@@ -43,6 +43,12 @@ class RouteCache {
   void renew(CachedRoute& cached) const { cached.used_at = ticks(); }
   // At least so long.
   Duration idle(const CachedRoute& cached) const { return std::max(ticks_since_use(cached) - 1, 0) * kTick; }
+
+  // A case keeps datagrams of this UDP flow, and the next must not overtake them, here or in the kernel.
+  void hold_back(const Key& key, CachedRoute& cached) const {
+    cached.mark = 1;
+    lent_.take_back(key.flow);
+  }
 
   // When the cache is full, each packet asks the local home.
   void put(const Key& key, Route route, Duration unused_for = {}) {
