@@ -72,7 +72,8 @@ class Partial {
     const bool v4 = std::get<0>(key_).is_v4();
     whole = header_;
     if (ecn_seen_[kCongested]) whole[1] |= kCongested << ecn_shift(v4);
-    for (const auto& [offset, piece] : pieces_) whole.insert(whole.end(), piece.payload().begin(), piece.payload().end());
+    for (const auto& [offset, piece] : pieces_)
+      whole.insert(whole.end(), piece.payload().begin(), piece.payload().end());
     if (v4) {
       store_be(&whole[2], static_cast<uint16_t>(whole.size()));
       store_be<uint16_t>(&whole[6], 0);
@@ -100,7 +101,9 @@ class Partial {
   };
   using Pieces = std::map<size_t, Kept>;  // By offset.
 
-  static size_t end_of(const Pieces::value_type& piece) { return piece.first + piece.second.payload().size(); }
+  static size_t end_of(const Pieces::value_type& piece) {
+    return piece.first + piece.second.payload().size();
+  }
 
   void keep_header(const Packet& first, const headers::IpLayer& ip) {
     const Bytes header = first.bytes.first(ip.header_bytes - (ip.v4 ? 0 : headers::kFragmentBytes));

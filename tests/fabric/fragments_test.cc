@@ -18,7 +18,8 @@ struct Way {
 void send_in_pieces(WiredFabric& fabric, uint8_t player, uint32_t id, const Way& way) {
   Owned room(kMaxHeaderBytes + 2000);
   std::vector<std::pair<uint32_t, Owned>> pieces;
-  const Bytes whole = build_udp(room, flow_from(player, Protocol::kUdp), Direction::kToServer, Owned(2000, player));
+  const Bytes whole =
+      build_udp(room, flow_from(player, Protocol::kUdp), Direction::kToServer, Owned(2000, player));
   for_each_fragment(whole, id, [&](Bytes piece) {
     pieces.emplace_back(pieces.empty() ? way.head_at : way.tail_at, Owned(piece.begin(), piece.end()));
   });

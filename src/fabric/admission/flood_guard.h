@@ -44,7 +44,9 @@ class FloodGuard {
            (!flow.is_tcp() && familiar_by_udp_.has(flow.client.address));
   }
   // Here or in another site.
-  bool is_known(const Flow& flow) const { return is_familiar(flow) || known_elsewhere_.has(flow.client.address); }
+  bool is_known(const Flow& flow) const {
+    return is_familiar(flow) || known_elsewhere_.has(flow.client.address);
+  }
   // Few datagrams with no route come from its network.
   bool is_quiet(const Flow& flow) const {
     return sieve_->is_quiet(FloodSieve::kDatagram, network_of(flow.client.address));

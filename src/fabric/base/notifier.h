@@ -111,6 +111,7 @@ class Notifier {
   Counters& counters_;
   const Time& now_;
   std::function<void(const Flow&, Bytes)> messenger_;
+  AnswerBudget budget_;
   EndingLog resets_;
   EndingLog refusals_;
   std::deque<Notice> repeats_;
