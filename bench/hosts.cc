@@ -1,6 +1,7 @@
 #include "bench/hosts.h"
 
 #include "fabric/base/clocks.h"
+#include "wire/kernel_echo.h"
 
 namespace ff::bench {
 namespace {
@@ -92,7 +93,7 @@ void Hosts::answer(const Opened& opened, Send send) {
 
 void Hosts::check_packet(const Packet& packet, Route route, Tally& tally) const {
   const bool right = population_.intact(packet) && route_of(packet.flow) == route;
-  ++(right ? tally.packets : tally.wrong);
+  tally.count(right, packet.payload);
   if (!right) return;
   const Duration wait = tally.now - Population::sent_at(packet);
   tally.late += wait > kLongestWait ? 1 : 0;
@@ -110,7 +111,7 @@ void Hosts::check_tunnelled(Bytes datagram, Tally& tally) const {
 }
 
 void Hosts::check(Bytes datagram, Tally& tally, Send send) {
-  if (datagram.size() == kKnockBytes) return;
+  if (datagram.size() == kKnockBytes || KernelEcho::is(datagram)) return;
   if (TunnelHeader::begins(datagram)) return check_tunnelled(datagram, tally);
   const auto result = sealer_.open(datagram);
   const Opened* opened = std::get_if<Opened>(&result);

@@ -23,7 +23,21 @@ struct Tally {
   uint64_t wrong = 0;  // Unauthentic datagrams, and packets that were changed or went to another host.
   uint64_t late = 0;   // This and the next are counted only by stand-in hosts.
   Duration longest_wait{};
+  std::vector<uint64_t>* serials = nullptr;  // If set, it gets each packet's.
 
+  void count(bool is_right, Bytes payload) {
+    ++(is_right ? packets : wrong);
+    if (is_right && serials != nullptr) serials->push_back(Population::serial_of(payload));
+  }
+  // A lookup may send a TCP packet twice, and that must not make up for a lost one.
+  void forget_copies(std::vector<bool>& seen) {
+    for (const uint64_t serial : *serials) {
+      if (serial >= seen.size()) seen.resize(2 * serial + 1);
+      if (seen[serial]) --packets;
+      seen[serial] = true;
+    }
+    serials->clear();
+  }
   void operator+=(const Tally& other) {
     packets += other.packets;
     datagrams += other.datagrams;

@@ -20,7 +20,7 @@ Score measure_with_plain_udp(
     decltype(Offer::make_sender) make_sender = [](size_t) { return make_ethernet_sender(); }) {
   const Population population(seed, flows, Protocol::kUdp);
   const auto check = [&](Bytes payload, Tally& tally, Hosts::Send /*answer*/) {
-    ++(payload.size() == Population::kUdpPayload && population.intact(payload) ? tally.packets : tally.wrong);
+    tally.count(payload.size() == Population::kUdpPayload && population.intact(payload), payload);
     ++tally.datagrams;
   };
   Trials trials(population, std::move(make_sender), [&] { return check; });

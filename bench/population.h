@@ -50,13 +50,14 @@ class Population {
     return static_cast<uint32_t>(bits % 5 != 0 ? (bits >> 8) % busy : busy + (bits >> 8) % (flows_ - busy));
   }
 
-  // A packet of kPacketBytes in the middle of the flow.
-  Bytes packet(uint32_t number, PacketBuffer& buffer, Time sent = {}) const {
+  // A packet of kPacketBytes in the middle of the flow. `serial` tells it from the trial's others.
+  Bytes packet(uint32_t number, PacketBuffer& buffer, Time sent = {}, uint64_t serial = 0) const {
     const Flow of = flow(number);
     std::array<uint8_t, kPacketBytes> payload{};
     store_be(payload.data(), mark(of));
     store_be(&payload[sizeof(uint64_t)], number);
     store_be(&payload[kSentOffset], static_cast<uint64_t>(sent.time_since_epoch().count()));
+    store_be(&payload[kSerialOffset], serial);
     if (!of.is_tcp())
       return build_udp(buffer.bytes, of, Direction::kToServer, Bytes(payload).subspan(0, kUdpPayload));
     return build_tcp(buffer.bytes, of, Direction::kToServer,
@@ -66,6 +67,8 @@ class Population {
   static Time sent_at(const Packet& packet) {
     return Time{Duration{load_be<uint64_t>(&packet.payload[kSentOffset])}};
   }
+
+  static uint64_t serial_of(Bytes payload) { return load_be<uint64_t>(&payload[kSerialOffset]); }
 
   // Whether this is what packet() built.
   bool intact(const Packet& packet) const {
@@ -83,6 +86,7 @@ class Population {
 
  private:
   static constexpr size_t kSentOffset = sizeof(uint64_t) + sizeof(uint32_t);
+  static constexpr size_t kSerialOffset = kSentOffset + sizeof(uint64_t);
 
   uint64_t seed_;
   uint32_t flows_;

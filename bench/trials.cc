@@ -41,8 +41,9 @@ double find_highest_rate(double first_rate, absl::FunctionRef<std::optional<doub
 }
 
 void check_frames(const Population& population, Bytes datagram, Tally& tally, Hosts::Send /*answer*/) {
-  const bool whole = for_each_frame(datagram, [&](uint16_t /*channel*/, Bytes packet) {
-    ++(population.intact(parse_packet(packet, Direction::kToServer)) ? tally.packets : tally.wrong);
+  const bool whole = for_each_frame(datagram, [&](uint16_t /*channel*/, Bytes bytes) {
+    const Packet packet = parse_packet(bytes, Direction::kToServer);
+    tally.count(population.intact(packet), packet.payload);
   });
   ++(whole ? tally.datagrams : tally.wrong);
 }
@@ -62,14 +63,16 @@ Trials::Trials(const Population& population, decltype(Offer::make_sender) make_s
 
 // A sink never waits on its socket, since the contestant's core would pay for waking it.
 void Trials::sink(const std::stop_token& stop, UdpSocket socket, const Check& check) {
+  std::vector<uint64_t> serials;
   while (!stop.stop_requested()) {
     const std::span<const Datagram> datagrams = socket.receive();
-    Tally tally{.now = clock_now()};
+    Tally tally{.now = clock_now(), .serials = &serials};
     for (const Datagram& datagram : datagrams)
       check(datagram.bytes, tally, [&](const Endpoint& to, Bytes answer) { socket.send(to, answer); });
     socket.flush();
     if (tally.packets + tally.wrong > 0) {
       const std::scoped_lock lock(mutex_);
+      tally.forget_copies(seen_);
       arrivals_.tally += tally;
       arrivals_.last = clock_now();
     }
@@ -82,7 +85,9 @@ Trials::Arrivals Trials::await_arrivals() {
   while (true) {
     std::this_thread::sleep_for(kQuiet);
     const std::scoped_lock lock(mutex_);
-    if (clock_now() - arrivals_.last > kQuiet / 2) return std::exchange(arrivals_, {});
+    if (clock_now() - arrivals_.last <= kQuiet / 2) continue;
+    seen_.clear();
+    return std::exchange(arrivals_, {});
   }
 }
 
@@ -90,15 +95,12 @@ std::optional<double> Trials::run(uint64_t count, double pps,
                                   const std::function<uint32_t(uint64_t)>& flow_at) {
   const auto send = [&](Sender& sender, uint64_t position) {
     PacketBuffer buffer;  // NOLINT(*-member-init)
-    sender.send(population_.packet(flow_at(position), buffer, clock_now()));
+    sender.send(population_.packet(flow_at(position), buffer, clock_now(), position));
   };
   const Time start = send_paced({make_sender_, send, count, pps, senders_});
   const auto [tally, last] = await_arrivals();
   require(tally.wrong == 0, "{} packets arrived changed, or at the wrong host", tally.wrong);
   const double loss = 1 - static_cast<double>(tally.packets) / static_cast<double>(count);
-  // A flow whose turn was lost may have been forgotten, and a slow lookup sends its packet twice.
-  if (flows_take_turns_ && loss <= -kMostLoss) return std::nullopt;
-  require(loss > -kMostLoss, "{} packets were sent, and {} arrived", count, tally.packets);
   // The time runs to the last arrival, so what waited in a queue earns nothing.
   const double reached = static_cast<double>(tally.packets) / in_seconds(last - start);
   const double late = static_cast<double>(tally.late) / static_cast<double>(count);
@@ -147,7 +149,8 @@ void Trials::pass_over_flows(bool forward) {
     const uint64_t end =
         std::min<uint64_t>(so_far.tally.packets + written_off + kMostWaiting, population_.flows());
     for (PacketBuffer buffer{}; sent < end; ++sent)
-      sender->send(population_.packet(forward ? sent : population_.flows() - 1 - sent, buffer, clock_now()));
+      sender->send(
+          population_.packet(forward ? sent : population_.flows() - 1 - sent, buffer, clock_now(), sent));
     sender->flush();
     std::this_thread::sleep_for(1ms);
   }

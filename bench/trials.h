@@ -71,6 +71,7 @@ class Trials {
   double last_missed_ = 0;  // The share of the last trial's packets that were lost or late.
   std::mutex mutex_;
   Arrivals arrivals_;
+  std::vector<bool> seen_;  // By serial, in this trial.
   std::vector<std::jthread> sinks_;
 };
 

@@ -36,6 +36,8 @@ add_unit_tests(node ff_node)
 add_unit_tests(lab ff_lab)
 add_unit_tests(drill ff_lab)
 add_unit_tests(xdp "ff_node;ff_lab")
+add_unit_tests(bench ff_core)
+target_sources(test_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench/hosts.cc)
 add_subdirectory(sim)
 add_subdirectory(linux_tcp)
 
