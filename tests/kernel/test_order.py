@@ -2,12 +2,14 @@
 
 import contextlib
 import socket
+import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
-from harness import Lab, wait_until
-from one_host import HOST, is_in_kernel, one_host_lab
+from harness import PROGRAM, Lab, wait_until
+from one_host import FORWARDER, HOST, is_in_kernel, one_host_lab
 
 SO_RCVBUFFORCE = 33
 SHORT, LONG, FRAGMENTED = 100, 1400, 4000
@@ -21,7 +23,7 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
 
 
 @contextlib.contextmanager
-def flow_in_kernel(lab: Lab, family: int) -> Iterator[Ends]:
+def open_flow(lab: Lab, family: int) -> Iterator[Ends]:
     with (
         lab.open(family, socket.SOCK_DGRAM, place=HOST) as server,
         lab.connect(family, socket.SOCK_DGRAM, port=7100) as client,
@@ -32,6 +34,12 @@ def flow_in_kernel(lab: Lab, family: int) -> Iterator[Ends]:
         server.bind((lab.vips[family], 7100))
         client.send(b"join")
         server.connect(server.recvfrom(9)[1])
+        yield client, server
+
+
+@contextlib.contextmanager
+def flow_in_kernel(lab: Lab, family: int) -> Iterator[Ends]:
+    with open_flow(lab, family) as (client, server):
         wait_until(lambda: is_in_kernel(lab, client, server), "the kernel carries the flow")
         yield client, server
 
@@ -80,3 +88,23 @@ def test_bursts_of_all_sizes_keep_their_order_both_ways(lab: Lab, family: int) -
             send(sender, sizes)
             assert_in_order(receiver, sizes)
             time.sleep(0.04)
+
+
+def test_a_forwarders_threads_keep_the_order_of_fragmented_datagrams(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path) as lab:
+        forwarder = lab.info["forwarders"][0]
+        lab.do("forwarder_crash", site=0, forwarder=0)
+        config = Path(forwarder["config"])
+        lab.start(FORWARDER, PROGRAM, "forwarder", "--config", config, "--threads", 4)
+
+        def has_started() -> bool:
+            with contextlib.suppress(subprocess.CalledProcessError):
+                return lab.status(forwarder).get("packet_path") == "kernel"
+            return False
+
+        wait_until(has_started, "the threads have started")
+        sizes = [FRAGMENTED, SHORT] * 10
+        for family in (socket.AF_INET, socket.AF_INET6):
+            with open_flow(lab, family) as (client, server):
+                send(client, sizes)
+                assert_in_order(server, sizes)
