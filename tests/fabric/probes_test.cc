@@ -203,6 +203,14 @@ TEST_P(ProbesWithNoIsn, DrawAnAnswerThroughANatWhereverTheWindowLies) {
   EXPECT_EQ(reset_, clients_);
 }
 
+TEST_F(ProbesTest, ANatsOwnResetsDoNotHideAClientWhoseFirstAnswersWereLost) {
+  connect(/*servers_answer=*/false);
+  stop_host();
+  answer_probes(1600ms, kAsClosed);
+  answer_probes(2s, kAsOpen);
+  EXPECT_EQ(reset_, clients_);
+}
+
 INSTANTIATE_TEST_SUITE_P(Windows, ProbesWithNoIsn,
                          testing::Values(0, 0x2aaa'aa00, 0x5555'5500, 0x7fff'ff00, 0xaaaa'aa00, 0xd555'5500,
                                          0xffff'ff00));

@@ -242,12 +242,13 @@ void Home::pass_on_fetched(Peer& ingress, const Key& key) {
 }
 
 // A client that is still connecting answers with the same RST, and may yet open.
+// A NAT may itself answer a bare ACK with a RST, so only the answer to a SYN-ACK speaks for the client.
 void Home::on_closed(const msg::Closed& closed) {
   const Vote* vote = votes_.table().find(node_.hasher.key(closed.flow), [&](const Vote& kept) {
     const Health health = node_.peers.health(kept.host);
     const bool may_open =
         health != Health::kDead && kept.ballot() + kHandshakeOverAfter > node_.clocks.ballot();
-    return health != Health::kAlive && !kept.finished && !may_open && closed.seq == kept.isn;
+    return health != Health::kAlive && !kept.finished && !may_open && kept.has_server_isn && closed.seq == kept.isn;
   });
   if (vote != nullptr) on_finished({closed.flow, vote->host, vote->isn, true});
 }
