@@ -12,6 +12,7 @@ TEST(Order, HoldsThroughAnAgentsPause) {
   WiredFabric fabric;
   for (size_t number = 1; number <= 75; ++number) {
     if (number == 20) fabric.paused = {4, 5, 6};
+    ASSERT_EQ(fabric.forwarder(1).announcement(), Announcement::kPreferred) << "the router would move flows";
     if (number == 60) fabric.paused.clear();
     for (uint16_t port = 1; port <= kFlows; ++port) {
       fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp), number));

@@ -60,13 +60,16 @@ void OwnRoute::review_touch() {
 
 void OwnRoute::review_hearing() {
   const Peers& peers = node_.peers;
-  if (peers.has_view() && peers.find(node_.self.id)->verdict == Health::kAlive && !peers.is_outsider()) {
+  const bool is_alive = peers.has_view() && peers.find(node_.self.id)->verdict == Health::kAlive;
+  if (is_alive && !peers.is_outsider()) {
     unheard_since_.reset();
     is_heard_ = true;
     return;
   }
   unheard_since_ = unheard_since_.value_or(node_.clocks.awake());
-  is_heard_ &= node_.clocks.awake() - *unheard_since_ < kStallIsSuspectFor;
+  // If only the hosts are silent, they may have stalled, and no other forwarder would serve their players.
+  const Duration patience = is_alive && peers.has_quorum() ? kDeadAfter : kStallIsSuspectFor;
+  is_heard_ &= node_.clocks.awake() - *unheard_since_ < patience;
 }
 
 }  // namespace ff
