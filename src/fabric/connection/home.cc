@@ -248,7 +248,8 @@ void Home::on_closed(const msg::Closed& closed) {
     const Health health = node_.peers.health(kept.host);
     const bool may_open =
         health != Health::kDead && kept.ballot() + kHandshakeOverAfter > node_.clocks.ballot();
-    return health != Health::kAlive && !kept.finished && !may_open && kept.has_server_isn && closed.seq == kept.isn;
+    return health != Health::kAlive && !kept.finished && !may_open && kept.has_server_isn &&
+           closed.seq == kept.isn;
   });
   if (vote != nullptr) on_finished({closed.flow, vote->host, vote->isn, true});
 }

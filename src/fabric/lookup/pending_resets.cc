@@ -97,8 +97,8 @@ void PendingResets::on_seen_elsewhere(const Key& key, uint32_t ack) {
 
 void PendingResets::on_closed(const msg::Closed& closed) {
   Client* client = probed_.empty() ? nullptr : find(id_of(node_.hasher.key(closed.flow), std::nullopt));
-  if (client != nullptr && client->state == State::kProved && client->tries > 0 &&
-      client->isns.known && closed.seq == client->isns.client)
+  if (client != nullptr && client->state == State::kProved && client->tries > 0 && client->isns.known &&
+      closed.seq == client->isns.client)
     client->tries = kMostTries;
 }
 
