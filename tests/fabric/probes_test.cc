@@ -188,6 +188,7 @@ TEST_F(ProbesTest, WithNoIsnTheProbeIsABareAck) {
 }
 
 // Where the client's window begins.
+// NOLINTNEXTLINE(misc-multiple-inheritance)
 class ProbesWithNoIsn : public ProbesTest, public testing::WithParamInterface<uint32_t> {};
 
 // The client takes an ACK in its window for an old one, and its NAT drops one beyond.
@@ -209,6 +210,19 @@ TEST_F(ProbesTest, ANatsOwnResetsDoNotHideAClientWhoseFirstAnswersWereLost) {
   answer_probes(1600ms, kAsClosed);
   answer_probes(2s, kAsOpen);
   EXPECT_EQ(reset_, clients_);
+}
+
+TEST_F(ProbesTest, ALookupsProbesHaveTheClientsIsnThoughTheServersIsUnknown) {
+  connect(/*servers_answer=*/false);
+  stop_host();
+  fabric_.frozen.insert({2, 3});
+  fabric_.run_for(600ms);
+  for (const uint16_t port : clients_) send(port, {.seq = kIsn + 1, .ack = kServerNext, .flags = kAck | kFin});
+  answer_probes(2s, [](const Packet& probe) {
+    EXPECT_EQ(probe.ack, kIsn);
+    return kAsOpen(probe);
+  });
+  EXPECT_GT(fabric_.count(Counter::kProbeStranded), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Windows, ProbesWithNoIsn,
