@@ -217,7 +217,8 @@ TEST_F(ProbesTest, ALookupsProbesHaveTheClientsIsnThoughTheServersIsUnknown) {
   stop_host();
   fabric_.frozen.insert({2, 3});
   fabric_.run_for(600ms);
-  for (const uint16_t port : clients_) send(port, {.seq = kIsn + 1, .ack = kServerNext, .flags = kAck | kFin});
+  for (const uint16_t port : clients_)
+    send(port, {.seq = kIsn + 1, .ack = kServerNext, .flags = kAck | kFin});
   answer_probes(2s, [](const Packet& probe) {
     EXPECT_EQ(probe.ack, kIsn);
     return kAsOpen(probe);
