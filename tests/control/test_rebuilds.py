@@ -1,5 +1,6 @@
 """A rebuild with a host absent, as after an upgrade that restarts every forwarder."""
 
+import mmap
 import shutil
 import struct
 import subprocess
@@ -75,9 +76,10 @@ def test_a_host_that_fences_itself_with_no_players_is_not_waited_out(files: Fabr
     # Any node that starts on this machine removes a witness whose fence is an hour old.
     just_now_us = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
     for path, offset in (files.folder / "west-state/table", 40), (witness, 0):
-        with path.open("r+b") as file:
-            file.seek(offset)  # The time of its fence.
-            file.write(struct.pack("=q", just_now_us))
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            # The time of its fence. It is read first, as an agent does, or the witness would seem restored.
+            assert struct.unpack_from("=q", memory, offset)[0] > just_now_us
+            struct.pack_into("=q", memory, offset, just_now_us)
     files.start("west-agent")
     eventually(lambda: files.status("west-agent")["self"]["id"] != first)
     assert files.stored("retired/") == {}
