@@ -212,18 +212,22 @@ TEST_F(ProbesTest, ANatsOwnResetsDoNotHideAClientWhoseFirstAnswersWereLost) {
   EXPECT_EQ(reset_, clients_);
 }
 
-TEST_F(ProbesTest, ALookupsProbesHaveTheClientsIsnThoughTheServersIsUnknown) {
+TEST_F(ProbesTest, ALookupThatKnowsNeitherIsnHasAnOldAckForAnyClient) {
   connect(/*servers_answer=*/false);
   stop_host();
   fabric_.frozen.insert({2, 3});
   fabric_.run_for(600ms);
   for (const uint16_t port : clients_)
     send(port, {.seq = kIsn + 1, .ack = kServerNext, .flags = kAck | kFin});
-  answer_probes(2s, [](const Packet& probe) {
-    EXPECT_EQ(probe.ack, kIsn);
+  std::set<uint32_t> acks;
+  answer_probes(2s, [&](const Packet& probe) {
+    acks.insert(probe.ack);
     return kAsOpen(probe);
   });
   EXPECT_GT(fabric_.count(Counter::kProbeStranded), 0);
+  for (const uint32_t sent : {0x4000'0000U, 0xc000'0000U})
+    EXPECT_TRUE(
+        std::ranges::any_of(acks, [&](uint32_t ack) { return static_cast<int32_t>(sent - ack) > 0; }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Windows, ProbesWithNoIsn,

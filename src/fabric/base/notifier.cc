@@ -98,7 +98,11 @@ void Notifier::probe(const Flow& flow, Isns isns, Counter why) {
   constexpr uint32_t kThird = UINT32_MAX / 3;
   counters_.add(why);
   if (isns.known) return send_probe(flow, isns.server, isns.client, tcp::kSyn | tcp::kAck);
-  for (const uint32_t seq : {2 * kThird, kThird, 0U}) send_probe(flow, seq, isns.client, tcp::kAck);
+  for (const uint32_t seq : {2 * kThird, kThird, 0U}) {
+    // With neither number known, one of two opposite acks is of bytes that the NAT takes for sent.
+    if (isns == Isns{}) send_probe(flow, seq, 1U << 31, tcp::kAck);
+    send_probe(flow, seq, isns.client, tcp::kAck);
+  }
 }
 
 // conntrack passes a connecting client's RST only if the last ACK's seq was 0.

@@ -224,8 +224,7 @@ msg::Votes Home::hint(const Peer& ingress, const Key& key) {
   msg::Votes answer{.sure = complete(key.shard), .behind = !transfers_.is_settled(key.shard)};
   votes_.table().each(key, [&](const Vote& vote) {
     answer.votes.push_back(vote.route());
-    if (!node_.peers.alive(vote.host) && (vote.hold != HoldId::kNone || !answer.isns.known))
-      answer.isns = vote.hold != HoldId::kNone ? vote.isns() : Isns{.client = vote.isn};
+    if (vote.hold != HoldId::kNone && !node_.peers.alive(vote.host)) answer.isns = vote.isns();
     if (vote.hold != HoldId::kNone || key.flow.is_tcp()) return;
     const Duration age = vote.udp_age(node_.clocks.ballot());
     if (age < kAnswerDue)

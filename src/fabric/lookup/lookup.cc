@@ -179,8 +179,7 @@ bool Lookup::hear(Node& node, Peer& home, const msg::Votes& votes) {
     node.ask_about(vote.host, home);
   }
   if (!node.peers.site_alive(home.info.site)) crossed_at_ = node.now();
-  // A NAT drops a probe that acknowledges what was never sent, so the client's number helps even alone.
-  if (votes.isns.known || isns_ == Isns{}) isns_ = votes.isns;
+  if (votes.isns.known) isns_ = votes.isns;
   if (votes.proposed_ms > 0)
     proposed_at_ = std::min(proposed_at_.value_or(Time::max()), node.now() - votes.proposed_ms * 1ms);
   if (counts) answered_.add(home.info.site);
