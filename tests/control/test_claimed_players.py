@@ -1,6 +1,7 @@
 """Where players go just after a claim has begun or ended, against real nodes and a real etcd."""
 
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -73,6 +74,20 @@ def test_a_claim_is_not_confirmed_until_most_sites_have_read_it(files: Fabric) -
 def test_a_claim_is_confirmed_beside_a_dark_site(fabric: Fabric) -> None:
     fabric.kill("central-forwarder", "central-agent")
     assert fabric.post(EAST, CLAIM) == 200
+
+
+@pytest.mark.parametrize("by_hand", [True, False], ids=["command", "reboot"])
+def test_a_retired_hosts_port_is_placed_as_usual(fabric: Fabric, by_hand: bool) -> None:
+    assert fabric.post(EAST, f"{CLAIM}&ttl_s=0") == 200
+    fabric.play(5000)
+    fabric.kill(EAST)
+    if by_hand:
+        eventually(lambda: fabric.run("backend", "retire", "east/host0"))
+    else:
+        shutil.rmtree(fabric.folder / "east-state")
+        fabric.start(EAST)
+    eventually(lambda: fabric.ask("claim", "list") == [], patience_s=20)
+    assert {fabric.play(port)[0] for port in range(5001, 5061)} >= {"west", "central"}
 
 
 @pytest.mark.parametrize("end", ["release", "release without etcd", "exit", "exit unseen", "successor"])

@@ -132,6 +132,17 @@ TEST_P(ServerIdsTest, AGateCorrectsAnIngressThatKnowsOfNoIds) {
   }
 }
 
+TEST_P(ServerIdsTest, AnIdOpensNoFlowOnAPortThatAnotherHostHasClaimed) {
+  const auto claimed = std::make_shared<Membership>(*fabric_.membership());
+  claimed->claims.set({0, flow_of(1).service.port}, NodeId{5});
+  claimed->claims.reach(EtcdRevision{1});
+  for (const uint32_t id : {1, 2, 3}) fabric_.forwarder(id).on_membership(claimed, fabric_.now);
+  EXPECT_FALSE(send(1, id_of(4)));
+  EXPECT_TRUE(was_refused());
+  EXPECT_TRUE(send(2, id_of(5)));
+  EXPECT_EQ(host_of(2), 5);
+}
+
 INSTANTIATE_TEST_SUITE_P(Places, ServerIdsTest, testing::Values(IdPlace::of_quic(), IdPlace{3, 4}),
                          [](const auto& one) { return one.index == 0 ? "Quic" : "AtAnOffset"; });
 

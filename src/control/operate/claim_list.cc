@@ -9,10 +9,13 @@ nlohmann::json list_claims(const Config& config, const Survey& survey, AdminClie
   std::map<ServicePort, nlohmann::json> rows;
   std::map<NodeId, std::set<ServicePort>> by_host;
   const std::vector<Service>& services = config.settings.services;
+  std::set<NodeId> retired;
+  for (const Retirement& retirement : survey.membership->retired) retired.insert(retirement.host);
   for (const etcd::Entry& entry :
        store.client().run(etcd::Txn().read_under(store.keys().claims()).large()).entries) {
     const ServicePort port = store.keys().meaning_of(entry.key).claimed;
     const ClaimRecord claim = decode_claim(entry);
+    if (retired.contains(claim.host)) continue;
     rows[port] = {{"service", port.service < services.size() ? services[port.service].name
                                                              : std::to_string(port.service)},
                   {"port", port.port},

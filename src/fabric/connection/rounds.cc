@@ -104,7 +104,7 @@ bool Rounds::leave_to_better_informed(const Key& key, const msg::Placed& request
 bool Rounds::should_lapse(const Key& key, NodeId host) const {
   const std::optional<ServiceId> service = node_.services.find(key.flow);
   if (!service) return false;
-  const NodeId owner = node_.peers.membership()->claims.owner({*service, key.flow.service.port});
+  const NodeId owner = claimant_of(node_, key.flow);
   if (owner != NodeId::kNone) return owner != host;
   if (!node_.peers.alive(host) || node_.peers.accepts(host, *service)) return false;
   const Vote& vote = *home_.votes().find(key, host);
@@ -125,6 +125,8 @@ NodeId Rounds::voted_host(const Key& key) const {
 NodeId Rounds::choose_host(const Key& key, const msg::Open& request, NodeId ingress, NodeId known) const {
   const Peers& peers = node_.peers;
   if (request.named != NodeId::kNone) {  // Rule 13.
+    const NodeId owner = claimant_of(node_, key.flow);
+    if (owner != NodeId::kNone && owner != request.named) return NodeId::kNone;
     const Peer* host = peers.find(request.named);
     return host != nullptr && host->is_host && peers.health(*host) != Health::kDead ? request.named
                                                                                     : NodeId::kNone;

@@ -16,11 +16,19 @@ NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable u
   return NodeId::kNone;
 }
 
+// A retired host's claims stay in etcd for some minutes, so that no host leases their ports without a rest.
+NodeId owner_of(const Node& node, ServicePort port) {
+  const Membership& membership = *node.peers.membership();
+  const NodeId owner = membership.claims.owner(port);
+  if (owner == NodeId::kNone || node.peers.alive(owner)) return owner;
+  return std::ranges::count(membership.retired, owner, &Retirement::host) > 0 ? NodeId::kNone : owner;
+}
+
 }  // namespace
 
 NodeId claimant_of(const Node& node, const Flow& flow) {
   const std::optional<ServiceId> service = node.services.find(flow);
-  return service ? node.peers.membership()->claims.owner({*service, flow.service.port}) : NodeId::kNone;
+  return service ? owner_of(node, {*service, flow.service.port}) : NodeId::kNone;
 }
 
 bool is_placed_nearby(const Node& node, const Flow& flow) {
@@ -33,7 +41,7 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
   const std::optional<ServiceId> service = node.services.find(key.flow);
   if (!service) return NodeId::kNone;
   // A drain does not keep players from a match that has its port.
-  if (const NodeId owner = node.peers.membership()->claims.owner({*service, key.flow.service.port});
+  if (const NodeId owner = owner_of(node, {*service, key.flow.service.port});
       owner != NodeId::kNone)
     return node.peers.alive(owner) ? owner : NodeId::kNone;
   if (node.settings.services[*service].placement == Placement::kClaimed) return NodeId::kNone;

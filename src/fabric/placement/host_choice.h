@@ -7,7 +7,7 @@
 
 namespace ff {
 
-// The host that has claimed the flow's port, or kNone.
+// The unretired host that has claimed the flow's port, or kNone.
 NodeId claimant_of(const Node& node, const Flow& flow);
 
 // Whether a new connection of the flow would go to the site nearest to its ingress.
