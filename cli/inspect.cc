@@ -68,16 +68,21 @@ void show_status(Session& session) {
   if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);
 }
 
-void check_ready(Session& session, bool must_be_own) {
+struct ReadyOptions {
+  bool must_be_own = false;
+  bool need_only_answer = false;
+};
+
+void check_ready(Session& session, const ReadyOptions& options) {
   const Config& config = session.config;
   if (!config.admin) throw InputError(config.path.string() + ": this needs node.admin");
   const json status = session.surveyor.admins()
                           .get({{reachable_admin(*config.admin, config.node.address), "/status"}})
                           .front();
   if (status.is_null()) throw std::runtime_error("the node does not answer");
-  if (must_be_own && status.value("pid_namespace", "") != pid_namespace())
+  if (options.must_be_own && status.value("pid_namespace", "") != pid_namespace())
     throw std::runtime_error("the node runs in another container");
-  if (status["ready"] != true)
+  if (!options.need_only_answer && status["ready"] != true)
     throw std::runtime_error(fmt::format("the node is not ready. {}", status.value("fault", "")));
   session.report("ready", {{"ready", true}});
 }
@@ -128,10 +133,12 @@ void show_flow(Session& session, const FlowOptions& options) {
 void add_inspect_commands(CLI::App& app) {
   add_operator_command(app, "status", "Show the sites, the quorum, and whether a site could be lost now",
                        show_status);
-  const auto own = std::make_shared<bool>();
-  add_operator_command(app, "ready", "Fail unless the file's node is ready, as a container's probe",
-                       [own](Session& session) { check_ready(session, *own); })
-      ->add_flag("--own", *own, "It must also run in this container");
+  const auto probe = std::make_shared<ReadyOptions>();
+  OperatorCommand ready =
+      add_operator_command(app, "ready", "Fail unless the file's node is ready, as a container's probe",
+                           [probe](Session& session) { check_ready(session, *probe); });
+  ready->add_flag("--own", probe->must_be_own, "It must also run in this container");
+  ready->add_flag("--running", probe->need_only_answer, "It need only answer, whatever faults it has");
   const auto options = std::make_shared<FlowOptions>();
   OperatorCommand flow = add_operator_command(app, "flow", "Find a player's connection",
                                               [options](Session& session) { show_flow(session, *options); });

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from loopback_fabric import PROGRAM, Fabric, eventually
+from loopback_fabric import PROGRAM, SITES, Fabric, eventually, flowfabric
 
 AGENT = "west-agent"
 
@@ -62,6 +62,18 @@ def test_its_signals_reload_the_agent_and_hand_it_over(supervised: Fabric) -> No
     supervised.processes["old"].send_signal(signal.SIGUSR2)
     eventually(lambda: first not in agents_of(supervised, "old"))
     assert "has taken over" in supervised.log("old")
+
+
+def test_a_pod_stays_ready_for_as_long_as_an_agent_answers(fabric: Fabric) -> None:
+    """A rollout deletes an old pod that is not ready."""
+    manifest = (Path(__file__).parents[2] / "packaging/kubernetes/agent/daemonset.yaml").read_text()
+    words = manifest.partition("readinessProbe")[2].partition("[flowfabric, ")[2].partition("]")[0]
+    probe = [*words.split(", "), "--config", fabric.file(AGENT)]
+    fabric.kill(*(f"{site}-forwarder" for site in SITES))
+    eventually(lambda: not fabric.status(AGENT)["ready"])
+    flowfabric(*probe)
+    fabric.kill(AGENT)
+    flowfabric(*probe, status=1)
 
 
 def test_a_file_that_the_handover_refuses_ends_it(supervised: Fabric) -> None:

@@ -17,6 +17,8 @@ spec:
       # An agent's eviction would reset all of its host's players.
       priorityClassName: system-node-critical
       tolerations: [{operator: Exists}]
+      # A pod that is deleted serves on for this long, unless another takes over.
+      terminationGracePeriodSeconds: 120
       containers:
         - name: agent
           image: flowfabric
@@ -35,8 +37,9 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 1000000  # It may be serving players while etcd or the forwarders are away.
           # An old pod stays ready through its successor, so that the rollout waits for that one.
+          # It also stays ready through its host's faults, or a rollout would delete it at once.
           readinessProbe:
-            exec: {command: [flowfabric, ready]}
+            exec: {command: [flowfabric, ready, --running]}
             timeoutSeconds: 5
           # There are no limits, since the players of an agent that is throttled or killed wait.
           resources:
