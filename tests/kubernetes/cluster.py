@@ -99,7 +99,7 @@ class Cluster:
         options = f"--kubeconfig={self.kubeconfig} --leader-elect=false --secure-port=0"
         keys = "--root-ca-file=cert.pem --service-account-private-key-file=key.pem"
         control.start("controller-manager", f"exec nice kube-controller-manager {options} {keys}")
-        control.start("scheduler", f"exec nice kube-scheduler {options}")
+        self.scheduler = control.start("scheduler", f"exec nice kube-scheduler {options}")
         self.kubelets = {site: self.join(site, host) for site, host in hosts.items()}
         until(lambda: sum(map(is_ready, self.list("nodes"))) == len(hosts), "the nodes are ready", 120)
         until(lambda: self.list("namespaces/default/serviceaccounts"), "pods can be made")

@@ -1,6 +1,7 @@
 """The packaged image and manifests on a real Kubernetes, installed as docs/operate/kubernetes.md says."""
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -25,7 +26,15 @@ addresses = ["{ANYCAST}"]
 protocols = ["tcp", "udp"]
 ports = [7777]
 """
-LOBBY_BACKEND = '[[backend]]\nname = "lobby"\nservice = "lobby"\n'
+SINGLE = f"""
+[[service]]
+name = "single"
+addresses = ["{ANYCAST}"]
+protocols = ["udp"]
+ports = [7900]
+placement = "claimed"
+"""
+BACKENDS = "".join(f'[[backend]]\nname = "{name}"\nservice = "{name}"\n' for name in ("lobby", "single"))
 # As much of Agones as the agent knows.
 GAME_SERVERS = {
     "apiVersion": "apiextensions.k8s.io/v1",
@@ -54,8 +63,8 @@ def sites(tmp_path_factory: pytest.TempPathFactory) -> Sites:
     folder = tmp_path_factory.mktemp("kubernetes")
     files = shutil.copytree(PACKAGING / "kubernetes", folder / "files")
     file = files / "agent.toml"
-    file.write_text(re.sub("endpoints = .*", f'endpoints = ["{ETCD}"]', file.read_text()) + LOBBY_BACKEND)
-    file.write_text(file.read_text().replace("\n[node]", f"{LOBBY}\n[node]"))
+    file.write_text(re.sub("endpoints = .*", f'endpoints = ["{ETCD}"]', file.read_text()) + BACKENDS)
+    file.write_text(file.read_text().replace("\n[node]", f"{LOBBY}{SINGLE}\n[node]"))
     return Sites(folder, files)
 
 
@@ -135,6 +144,12 @@ def address_of(cluster: Cluster, name: str) -> str:
     return address
 
 
+def has_ended(sites: Sites, address: str) -> bool:
+    return all(
+        row["state"] == "ended" for row in sites.ask("claim list") if address.endswith(f":{row['port']}")
+    )
+
+
 def warnings_about(cluster: Cluster, name: str) -> list[str]:
     return [
         one["message"]
@@ -153,21 +168,28 @@ def crowd(sites: Sites, cluster: Cluster) -> Iterator[Crowd]:
         yield players
 
 
-def test_a_game_server_gets_its_pods_addresses(sites: Sites, cluster: Cluster) -> None:
+@pytest.fixture(scope="module")
+def agones(cluster: Cluster) -> None:
     cluster.apply(GAME_SERVERS)
     until(
         lambda: "gameservers" in cluster.kubectl("api-resources --api-group agones.dev"), "the kind is known"
     )
-    kind, path = (
-        {"apiVersion": "agones.dev/v1", "kind": "GameServer"},
-        "apis/agones.dev/v1/namespaces/default/gameservers/duel",
-    )
-    cluster.apply({**kind, "metadata": {"name": "duel"}, "spec": {}, "status": {"nodeName": "fra-host"}})
-    pod = game_pod("duel", "fra", {**GAME, "flowfabric/port": "udp, 7778"})
-    pod["metadata"]["ownerReferences"] = [
-        {**kind, "name": "duel", "uid": cluster.get(path)["metadata"]["uid"]}
-    ]
+
+
+def add_game_server(cluster: Cluster, name: str, annotations: dict[str, str]) -> str:
+    """With its pod. Returns its path."""
+    kind = {"apiVersion": "agones.dev/v1", "kind": "GameServer"}
+    path = f"apis/agones.dev/v1/namespaces/default/gameservers/{name}"
+    cluster.apply({**kind, "metadata": {"name": name}, "spec": {}, "status": {"nodeName": "fra-host"}})
+    pod = game_pod(name, "fra", annotations)
+    pod["metadata"]["ownerReferences"] = [{**kind, "name": name, "uid": cluster.get(path)["metadata"]["uid"]}]
     cluster.apply(pod)
+    return path
+
+
+@pytest.mark.usefixtures("agones")
+def test_a_game_server_gets_its_pods_addresses(sites: Sites, cluster: Cluster) -> None:
+    path = add_game_server(cluster, "duel", {**GAME, "flowfabric/port": "udp, 7778"})
     address = address_of(cluster, "duel")
     assert until(lambda: annotation(cluster.get(path)), "the GameServer has an address") == address
     assert cluster.get(path)["metadata"]["labels"] == {"flowfabric/ready": "true"}
@@ -179,6 +201,80 @@ def test_a_game_server_gets_its_pods_addresses(sites: Sites, cluster: Cluster) -
     cluster.kubectl("annotate pod duel flowfabric/service- flowfabric/port-")
     until(lambda: not annotation(cluster.get(path)), "the GameServer has lost its address")
     assert not cluster.get(path)["metadata"].get("labels")
+
+
+@pytest.mark.usefixtures("agones")
+def test_a_game_server_loses_its_address_though_its_pod_does_so_first(cluster: Cluster) -> None:
+    def place_on(node: str) -> None:
+        change = json.dumps({"status": {"nodeName": node}})
+        cluster.kubectl(f"patch gameserver late --type merge --patch '{change}'")
+
+    path = add_game_server(cluster, "late", GAME)
+    address_of(cluster, "late")
+    until(lambda: annotation(cluster.get(path)), "the GameServer has an address")
+    place_on("elsewhere")  # So the agent may not write to it.
+    cluster.kubectl("annotate pod late flowfabric/service-")
+    until(lambda: not annotation(pod_named(cluster, "late")), "the pod has lost its address")
+    place_on("fra-host")
+    until(lambda: not annotation(cluster.get(path)), "the GameServer has lost its address")
+
+
+@pytest.mark.usefixtures("agones")
+@pytest.mark.parametrize(("service", "edit"), [("single", "single"), ("game", "gaem")])
+def test_a_pod_keeps_no_address_whose_claim_has_gone(cluster: Cluster, service: str, edit: str) -> None:
+    """It can get no other, for lack of ports or by a mistake."""
+    name = f"stale-{service}"
+    path = add_game_server(cluster, name, {"flowfabric/service": service})
+    port = address_of(cluster, name).rpartition(":")[2]
+    until(lambda: annotation(cluster.get(path)), "the GameServer has an address")
+    cluster.kubectl(f"annotate --overwrite pod {name} flowfabric/service={edit}")
+    owner = f"kubernetes.{pod_named(cluster, name)['metadata']['uid']}.7777"
+    release = f"flowfabric release {port} --owner {owner}"
+    cluster.kubectl(f"-n flowfabric exec daemonset/agent-fra -- {release}")
+    until(lambda: not annotation(pod_named(cluster, name)), "the pod has lost its address")
+    until(lambda: not annotation(cluster.get(path)), "the GameServer has lost its address")
+    assert not cluster.get(path)["metadata"].get("labels")
+
+
+def test_a_pod_that_names_only_a_port_is_not_public(sites: Sites, cluster: Cluster) -> None:
+    cluster.apply(game_pod("private", "fra", {**GAME, "flowfabric/port": "7777"}))
+    address = address_of(cluster, "private")
+    cluster.kubectl("annotate pod private flowfabric/service-")
+    until(lambda: not annotation(pod_named(cluster, "private")), "the pod has lost its address")
+    until(lambda: has_ended(sites, address), "its claim ends")
+    with pytest.raises(ConnectionRefusedError):
+        Player(sites.client, socket.SOCK_STREAM, address)
+
+
+def test_a_deleted_agent_serves_until_its_successor_has_come(cluster: Cluster, crowd: Crowd) -> None:
+    before, running = frozenset(agents(cluster)), agent_processes()
+    cluster.scheduler.send_signal(signal.SIGSTOP)
+    try:
+        cluster.kubectl("--namespace flowfabric delete pod --all --wait=false")
+        for name in before:
+            until(
+                lambda name=name: "serves on" in cluster.kubectl(f"-n flowfabric logs {name}"),
+                "it is told to end",
+            )
+        assert_go_on(crowd)
+        assert agent_processes() == running
+    finally:
+        cluster.scheduler.send_signal(signal.SIGCONT)
+    wait_for_agents(cluster, but=before)
+    assert_go_on(crowd)
+
+
+def test_a_rollout_that_is_undone_midway_hands_back(cluster: Cluster, crowd: Crowd) -> None:
+    """The new pod has taken over, and is deleted before it is ready."""
+    before, running = agents(cluster).keys(), agent_processes()
+    slow = {"containers": [{"name": "agent", "startupProbe": {"initialDelaySeconds": 600}}]}
+    change = json.dumps({"spec": {"template": {"spec": slow}}})
+    cluster.kubectl(f"--namespace flowfabric patch daemonset agent-ams --patch '{change}'")
+    until(lambda: running - agent_processes(), "the new pod has taken over")
+    cluster.kubectl("--namespace flowfabric rollout undo daemonset agent-ams")
+    wait_for_agents(cluster)
+    assert agents(cluster).keys() == before
+    assert_go_on(crowd)
 
 
 def test_a_rollout_resets_nobody(cluster: Cluster, crowd: Crowd) -> None:
@@ -310,14 +406,7 @@ def test_players_go_on_without_the_api_server(sites: Sites, cluster: Cluster, cr
         cluster.wait_for_api_server()
         assert_go_on(crowd | old)
         replace_pod(cluster, "third", "fourth")
-        until(
-            lambda: all(
-                row["state"] == "ended"
-                for row in sites.ask("claim list")
-                if address.endswith(f":{row['port']}")
-            ),
-            "its claim ends",
-        )
+        until(lambda: has_ended(sites, address), "its claim ends")
         assert_told(old["third"], "third")
     cluster.kubectl(f"apply -k {sites.files}")
     with playing(sites.client, {"fourth": address_of(cluster, "fourth")}):

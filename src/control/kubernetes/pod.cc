@@ -23,6 +23,12 @@ json part_of(const json& object, const char* place) {
   return object.value(json::json_pointer(place), json::object());
 }
 
+PodAddresses addresses_on(const json& pod) {
+  auto annotations = part_of(pod, "/metadata/annotations").get<PodAddresses>();
+  std::erase_if(annotations, [](const auto& one) { return !one.first.starts_with(kAddressKey); });
+  return annotations;
+}
+
 std::optional<json> game_server_of(const json& pod) {
   for (const json& owner : part_of(pod, "/metadata/ownerReferences")) {
     if (owner.at("kind") == "GameServer" && owner.at("apiVersion") == "agones.dev/v1") return owner;
@@ -89,7 +95,7 @@ PodWish read_wish(const Config& config, const json& pod) {
   const json annotations = part_of(pod, "/metadata/annotations");
   for (const auto& [key, value] : annotations.items()) {
     if (!annotations.contains(kServiceKey) && key.starts_with("flowfabric/") && !key.starts_with(kAddressKey))
-      throw InputError(fmt::format("{}: missing, though the pod has {}", kServiceKey, key));
+      return {.warning = fmt::format("{}: missing, though the pod has {}", kServiceKey, key)};
   }
   if (!annotations.contains(kServiceKey)) return {};
   PodWish wish{backend_for(config, annotations[kServiceKey])};
@@ -127,20 +133,30 @@ std::string pod_of_owner(std::string_view owner) {
   return std::string(owner.substr(0, owner.find('.')));
 }
 
-std::vector<ApiWrite> address_writes(const Config& config, const json& pod, const PodWish& wish,
-                                     const std::vector<uint16_t>& ports) {
-  const json before = part_of(pod, "/metadata/annotations");
-  json annotations = json::object();
-  for (const auto& [key, value] : before.items()) {
-    if (key.starts_with(kAddressKey)) annotations[key] = nullptr;
-  }
+PodAddresses addresses_for(const Config& config, const PodWish& wish, const std::vector<uint16_t>& ports) {
+  PodAddresses addresses;
   for (size_t index = 0; index < ports.size(); ++index) {
     const Service& service = config.settings.services[config.backends[wish.backend].service];
     const PodPort& port = wish.ports[index];
     const Endpoint address{address_like(service, port.targets.front().address).value(), ports[index]};
-    annotations[index == 0 ? kAddressKey : fmt::format("{}.{}", kAddressKey, port.word)] =
-        address.to_string();
+    addresses[index == 0 ? kAddressKey : fmt::format("{}.{}", kAddressKey, port.word)] = address.to_string();
   }
+  return addresses;
+}
+
+PodAddresses addresses_within(const json& pod, const std::set<uint16_t>& ports) {
+  PodAddresses addresses = addresses_on(pod);
+  for (const auto& [key, text] : addresses) {
+    if (!ports.contains(Endpoint::parse(text).value_or(Endpoint{}).port)) return {};
+  }
+  return addresses;
+}
+
+std::vector<ApiWrite> address_writes(const json& pod, const PodAddresses& addresses) {
+  const PodAddresses before = addresses_on(pod);
+  json annotations = json::object();
+  for (const auto& [key, text] : before) annotations[key] = nullptr;
+  for (const auto& [key, text] : addresses) annotations[key] = text;
   // With its uid, a patch cannot reach a later object of the same name.
   const auto patch_for = [&](const json& object) {
     return json{{"metadata", {{"uid", object.at("uid")}, {"annotations", annotations}}}};
@@ -150,17 +166,17 @@ std::vector<ApiWrite> address_writes(const Config& config, const json& pod, cons
   std::vector<ApiWrite> writes;
   if (const std::optional<json> owner = game_server_of(pod); owner && !annotations.empty()) {
     json patch = patch_for(*owner);
-    patch["metadata"]["labels"][kReadyLabel] = ports.empty() ? json() : json("true");
+    patch["metadata"]["labels"][kReadyLabel] = addresses.empty() ? json() : json("true");
     writes.push_back(
         {fmt::format("/apis/agones.dev/v1/namespaces/{}/gameservers/{}", space, owner->value("name", "")),
-         patch});
+         patch, /*is_patch=*/true, /*is_unseen=*/true});
   }
-  json after = before;
-  after.merge_patch(annotations);
-  // The right to change a pod's status covers its annotations, but not what it runs.
-  if (after != before)
-    writes.push_back({fmt::format("/api/v1/namespaces/{}/pods/{}/status", space, metadata.value("name", "")),
-                      patch_for(metadata)});
+  if (addresses == before) return writes;
+  // The right to change a pod's status covers its annotations, but not what it runs. Only the pod tells a
+  // later agent what its GameServer may have, so it is the first to gain an address and the last to lose one.
+  writes.insert(annotations.size() > addresses.size() ? writes.end() : writes.begin(),
+                {fmt::format("/api/v1/namespaces/{}/pods/{}/status", space, metadata.value("name", "")),
+                 patch_for(metadata)});
   return writes;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "control/config/config.h"
 
@@ -15,8 +16,9 @@ struct PodPort {
 
 struct PodWish {
   uint16_t backend = 0;
-  std::vector<PodPort> ports;
+  std::vector<PodPort> ports{};
   bool lacks_address = false;  // It asks for ports, but they cannot be named yet.
+  std::string warning{};       // It asks for none, but may have meant to.
 };
 
 // Throws InputError, with words for the pod's author.
@@ -30,13 +32,19 @@ struct ApiWrite {
   std::string path;
   nlohmann::json body;
   bool is_patch = true;
+  bool is_unseen = false;  // The agent does not watch its object, so would not notice that it is lacking.
 
   bool operator==(const ApiWrite&) const = default;
 };
 
-// What puts the addresses of `wish`'s ports on the pod and on its GameServer, and removes any others.
-std::vector<ApiWrite> address_writes(const Config& config, const nlohmann::json& pod, const PodWish& wish,
-                                     const std::vector<uint16_t>& ports);
+using PodAddresses = std::map<std::string, std::string>;  // By annotation.
+
+// `ports` are those that `wish`'s have been given.
+PodAddresses addresses_for(const Config& config, const PodWish& wish, const std::vector<uint16_t>& ports);
+// Those that the pod shows, or none unless each is at one of these ports.
+PodAddresses addresses_within(const nlohmann::json& pod, const std::set<uint16_t>& ports);
+// What puts the addresses on the pod and on its GameServer, and removes any others. Their order matters.
+std::vector<ApiWrite> address_writes(const nlohmann::json& pod, const PodAddresses& addresses);
 ApiWrite warning_event(const nlohmann::json& pod, std::string_view reason, std::string_view message);
 
 }  // namespace ff::kubernetes

@@ -67,11 +67,11 @@ void PodClaims::reconcile(const ObjectWatch::Objects& pods, const HeldClaims& cl
   for (const auto& [port, held] : claims) {
     const Name name{held.claimant.backend, held.claimant.owner};
     if (!held.is_leased || !held.confirmed || !held.is_live() || pod_of_owner(name.second).empty()) continue;
-    live[name] = {port.port, held.targets};
+    live[name] = {port.port, held.targets, held.is_at_gate};
     unwanted.insert(name);
   }
   for (const auto& [uid, pod] : pods)
-    writer_.want(uid, has_ended(pod) ? std::vector<ApiWrite>{} : serve_pod(pod, live, unwanted));
+    writer_.want(uid, has_ended(pod) ? address_writes(pod, {}) : serve_pod(pod, live, unwanted));
   for (const Name& name : unwanted) ask("/release", name);
   writer_.forget_all_but(pods);
   std::erase_if(refusals_, [&](const auto& one) { return !pods.contains(one.first); });
@@ -86,30 +86,43 @@ std::vector<ApiWrite> PodClaims::serve_pod(const nlohmann::json& pod, const Live
   const auto keep_claims = [&] {
     std::erase_if(unwanted, [&](const Name& name) { return pod_of_owner(name.second) == uid; });
   };
+  const auto writes_for = [&](const PodAddresses& addresses, const char* reason, const std::string& warning) {
+    std::vector<ApiWrite> writes = address_writes(pod, addresses);
+    if (!warning.empty()) writes.push_back(warning_event(pod, reason, warning));
+    return writes;
+  };
+  // An address whose claim has gone may lead to another pod.
+  const auto still_true = [&] {
+    std::set<uint16_t> own;
+    for (const auto& [name, claim] : live) {
+      if (pod_of_owner(name.second) == uid) own.insert(claim.port);
+    }
+    return addresses_within(pod, own);
+  };
   try {
     wish = read_wish(*config, pod);
   } catch (const InputError& error) {
     keep_claims();
-    return {warning_event(pod, "BadAnnotation", error.what())};
+    return writes_for(still_true(), "BadAnnotation", error.what());
   }
   if (wish.lacks_address) {
     keep_claims();
-    return {};
+    return address_writes(pod, still_true());
   }
   std::vector<uint16_t> ports;
   for (const PodPort& port : wish.ports) {
     const Name name{wish.backend, port.owner};
     unwanted.erase(name);
     const auto held = live.find(name);
-    held != live.end() && held->second.targets == port.targets ? ports.push_back(held->second.port)
-                                                               : ask("/claim", name, port.targets);
+    held != live.end() && held->second.is_at_gate && held->second.targets == port.targets
+        ? ports.push_back(held->second.port)
+        : ask("/claim", name, port.targets);
   }
   if (ports.size() == wish.ports.size()) {
     refusals_.erase(uid);
-    return address_writes(*config, pod, wish, ports);
+    return writes_for(addresses_for(*config, wish, ports), "BadAnnotation", wish.warning);
   }
-  if (refusals_.contains(uid)) return {warning_event(pod, "NoPort", refusals_[uid])};
-  return {};
+  return writes_for(still_true(), "NoPort", refusals_[uid]);
 }
 
 void PodClaims::ask(const char* path, const Name& name, const Targets& targets) {

@@ -27,6 +27,7 @@ class PodClaims {
   struct Live {
     uint16_t port;
     Targets targets;
+    bool is_at_gate;
   };
   using LiveClaims = std::map<Name, Live>;
 

@@ -11,7 +11,8 @@ class Writer {
  public:
   explicit Writer(Api& api) : api_(api) {}
 
-  // It replaces what was wanted for that pod before.
+  // They are sent one after another. They replace what was wanted for that pod before, but for an unseen
+  // write to another object.
   void want(const std::string& pod, const std::vector<ApiWrite>& writes);
   void forget_all_but(const ObjectWatch::Objects& pods);
   // Call it after each run of the client.
@@ -23,6 +24,8 @@ class Writer {
     Api::Call call{};
     Time due{};  // Time::max() once it is done.
     Duration pause{};
+    bool was_refused = false;
+    bool is_outdated = false;  // It is not sent again.
   };
 
   static void take_answer(Wanted& wanted, Time now);
