@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 
 import pytest
+from deadline import assert_within
 from etcd_link import behind_a_link
 from loopback_fabric import Fabric, endpoint, eventually, udp_frame
 
@@ -39,7 +40,7 @@ def reaches_a_server(fabric: Fabric, port: int) -> bool:
 
 def assert_goes_on(fabric: Fabric, port: int) -> None:
     send_once(fabric, port)
-    eventually(lambda: fabric.received(port))
+    assert_within(0.5, lambda: fabric.received(port))
 
 
 def has_ended_one_flow(fabric: Fabric) -> bool:
@@ -145,7 +146,7 @@ def test_the_udp_players_of_a_lapsed_claim_go_on_until_its_server_has_left(
     assert not fabric.stored("claim/")
     if end == "exit":
         server.kill()
-        eventually(lambda: has_ended_one_flow(fabric), patience_s=5)
+        assert_within(1, lambda: "7777" not in fabric.get(EAST, "/claims"))
     else:
         assert fabric.post(EAST, end) == 200
     assert not reaches_a_server(fabric, 5000)

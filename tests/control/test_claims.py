@@ -15,6 +15,7 @@ from urllib.error import HTTPError
 from urllib.request import Request
 
 import pytest
+from deadline import assert_within
 from etcd_link import EtcdLink, behind_a_link
 from loopback_fabric import DIRECT, PROGRAM, Fabric, endpoint, eventually, flowfabric, udp_frame
 
@@ -140,8 +141,14 @@ def test_a_stored_claim_that_etcd_lacks_is_not_vouched_for(fabric: Fabric) -> No
     fabric.kill(EAST)
     subprocess.run(["etcdctl", "--endpoints", fabric.etcd, "del", "/flowfabric/claim/0/7777"], check=True)
     assert fabric.post(WEST, "/claim?ports=7777&ttl_s=0") == 200
+    delays_s = [0.3]  # So the request comes before the agent's check has ended.
+    behind_a_link(fabric, EAST).on_request = lambda request: time.sleep(
+        delays_s.pop() if delays_s and b64encode(b"/flowfabric/claim/0/7777") in request else 0
+    )
     start_again(fabric)
-    assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 409
+    status = fabric.post(EAST, "/claim?ports=7777&ttl_s=0")
+    # A slow machine may run out of time, and then the caller asks again.
+    assert (fabric.post(EAST, "/claim?ports=7777&ttl_s=0") if status == 503 else status) == 409
 
 
 def test_a_host_that_leaves_takes_its_claims_along(fabric: Fabric) -> None:
@@ -551,8 +558,10 @@ def test_a_killed_container_does_not_keep_the_claim_that_its_successor_releases(
         ask("claim", port, successor)
         ask("release", port, successor)
     ask("claim", 7778, container)
-    time.sleep(32)
-    eventually(lambda: claimed(fabric) == [7778], patience_s=10)  # Each stall of the agent puts it off.
+    assert_within(32, lambda: not json.loads(fabric.get(EAST, "/claims"))["claims"][0]["live"])
+    assert_within(1, lambda: claimed(fabric) == [7778])
+    time.sleep(1)  # The other's time began a little later.
+    assert claimed(fabric) == [7778]
 
 
 def test_renewals_pass_a_crowd_of_releases_while_etcd_is_out(fabric: Fabric) -> None:

@@ -1,4 +1,5 @@
 // Where new connections go, with `nearest`, claims and address affinity.
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -77,6 +78,18 @@ TEST(Claims, ASiteThatHasNotReadAClaimSendsItsPlayersToTheClaimantAllTheSame) {
       }
     }
   }
+}
+
+TEST(KnownIssueClaims, AreConfirmedThoughOneForwarderInEachOfTwoSitesLacksEtcd) {
+  Stage stage(plan_with({3, 3, 3}));
+  for (const SiteId site : {0, 1}) stage.forwarder(site, 0).stall_watch();
+  const Host& host = stage.fleet.hosts.back();
+  stage.world.etcd.claim({0, kGamePort}, host.node().id);
+  stage.run_for(10s);
+  expect_known_issue("not confirmed", [&] {
+    EXPECT_GE(host.agent()->claims_read().by_quorum, stage.world.etcd.latest().claims.read_to())
+        << "not confirmed";
+  });
 }
 
 TEST(Claims, OpenConnectionsThatMoveToASiteThatHasNotReadAClaimStayWithTheirServers) {

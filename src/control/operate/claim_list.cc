@@ -3,19 +3,28 @@
 #include <fmt/format.h>
 
 namespace ff {
+namespace {
+
+std::vector<etcd::Entry> claims_in_force(Store& store, const Membership& membership) {
+  std::set<NodeId> retired;
+  for (const Retirement& retirement : membership.retired) retired.insert(retirement.host);
+  std::vector<etcd::Entry> entries =
+      store.client().run(etcd::Txn().read_under(store.keys().claims()).large()).entries;
+  std::erase_if(entries,
+                [&](const etcd::Entry& entry) { return retired.contains(decode_claim(entry).host); });
+  return entries;
+}
+
+}  // namespace
 
 nlohmann::json list_claims(const Config& config, const Survey& survey, AdminClient& admins) {
   Store store(config, 10s);
   std::map<ServicePort, nlohmann::json> rows;
   std::map<NodeId, std::set<ServicePort>> by_host;
   const std::vector<Service>& services = config.settings.services;
-  std::set<NodeId> retired;
-  for (const Retirement& retirement : survey.membership->retired) retired.insert(retirement.host);
-  for (const etcd::Entry& entry :
-       store.client().run(etcd::Txn().read_under(store.keys().claims()).large()).entries) {
+  for (const etcd::Entry& entry : claims_in_force(store, *survey.membership)) {
     const ServicePort port = store.keys().meaning_of(entry.key).claimed;
     const ClaimRecord claim = decode_claim(entry);
-    if (retired.contains(claim.host)) continue;
     rows[port] = {{"service", port.service < services.size() ? services[port.service].name
                                                              : std::to_string(port.service)},
                   {"port", port.port},

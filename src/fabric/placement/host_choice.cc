@@ -41,8 +41,7 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
   const std::optional<ServiceId> service = node.services.find(key.flow);
   if (!service) return NodeId::kNone;
   // A drain does not keep players from a match that has its port.
-  if (const NodeId owner = owner_of(node, {*service, key.flow.service.port});
-      owner != NodeId::kNone)
+  if (const NodeId owner = owner_of(node, {*service, key.flow.service.port}); owner != NodeId::kNone)
     return node.peers.alive(owner) ? owner : NodeId::kNone;
   if (node.settings.services[*service].placement == Placement::kClaimed) return NodeId::kNone;
   const auto accepts = [&](NodeId host) { return node.peers.accepts(host, *service); };
