@@ -4,6 +4,6 @@ The tester of clients found it. One host had claimed a port, and ten new sockets
 
 **Cause.** A round proposed the named host without a look at the claims.
 
-**Fix.** The round refuses if another host has the port. It costs one look-up for each new flow that names a server.
+**Fix.** The round refuses if another host has the port, and the gate if another of its backends has. It costs one look-up for each new flow that names a server.
 
-**Test.** `ServerIdsTest.AnIdOpensNoFlowOnAPortThatAnotherHostHasClaimed`.
+**Tests.** `ServerIdsTest.AnIdOpensNoFlowOnAPortThatAnotherHostHasClaimed` and `QuicIdsTest.AnIdOpensNoFlowOnAPortThatAnotherBackendHasClaimed`.

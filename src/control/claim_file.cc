@@ -99,8 +99,9 @@ HeldClaims ClaimFile::load() {
       attempt([&] { claims[{row.at(0), row.at(1)}] = decode_claim(row, doubted); });
     for (const json& port : stored.value("lapsed", json::array())) {
       const auto claim = claims.find({port.at(0), port.at(1)});
-      if (claim != claims.end() && !claim->second.claimant.has_ended())
-        claim->second.ends = HeldClaim::kLapsed;
+      if (claim == claims.end() || claim->second.claimant.has_ended()) continue;
+      claim->second.ends = HeldClaim::Clock::now();
+      claim->second.is_dormant = true;
     }
   });
   return claims;

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -95,3 +96,14 @@ def test_a_damaged_row_costs_no_other_claim(fabric: Fabric) -> None:
     book(fabric).write_text(json.dumps(stored))
     start_again(fabric)
     assert fabric.post(EAST, "/claim?ports=7778&owner=b") == 409
+
+
+def test_an_etcd_that_has_lost_its_history_ends_no_claim(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=0") == 200
+    fabric.kill("etcd")
+    shutil.rmtree(fabric.folder / "etcd")
+    fabric.start_etcd()
+    eventually(lambda: fabric.stored("claim/") == {})
+    restart(fabric)
+    assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=0") == 200
+    assert fabric.post(EAST, "/claim?ports=7777&owner=b") == 409

@@ -155,6 +155,13 @@ TEST_P(QuicIdsTest, LongHeadersAndRandomConnectionIdsNameNobody) {
   EXPECT_TRUE(send(2, 0x1234'5678'9abc'def0));
 }
 
+TEST_P(QuicIdsTest, AnIdOpensNoFlowOnAPortThatAnotherBackendHasClaimed) {
+  fabric_.agent(5)->set_backends({{.claimed_ports = {flow_of(1).service.port}}, {.service = 1}, {}});
+  EXPECT_FALSE(send(1, id_of(5, 1)));
+  EXPECT_TRUE(was_refused());
+  EXPECT_TRUE(send(2, id_of(5, 0)));
+}
+
 INSTANTIATE_TEST_SUITE_P(Places, QuicIdsTest, testing::Values(IdPlace::of_quic()),
                          [](const auto&) { return "Quic"; });
 

@@ -164,10 +164,12 @@ bool GateAdmission::has_place(const Flow& flow, double of_repeaters) {
 // A drain does not keep a player from the server that has the session.
 std::optional<uint16_t> GateAdmission::choose_backend(const Key& key, ServiceId service,
                                                       const Packet& packet) const {
-  if (const std::optional<NamedServer> named = named_server(node_, packet))
-    return named->host == node_.self.id ? backends_.of_rank(service, named->rank) : std::nullopt;
-  return backends_.pick(service, key.flow.service.port,
-                        address_key(node_, key.flow).value_or(key).position());
+  const std::optional<uint16_t> usual =
+      backends_.pick(service, key.flow.service.port, address_key(node_, key.flow).value_or(key).position());
+  const std::optional<NamedServer> named = named_server(node_, packet);
+  if (!named) return usual;
+  const auto asked = named->host == node_.self.id ? backends_.of_rank(service, named->rank) : std::nullopt;
+  return asked == usual || !backends_.is_claimed({service, key.flow.service.port}) ? asked : std::nullopt;
 }
 
 Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
