@@ -55,6 +55,7 @@ class EndedFlows {
   void turn_away(Hold& hold, const Packet& packet) {
     node_.counters.add(Counter::kDropNoRoute);
     if (packet.kind != PacketKind::kUdp) return;
+    node_.notifier.hear(packet);
     hold.count_error(to_seconds(node_.now()));
     tell(hold);
   }

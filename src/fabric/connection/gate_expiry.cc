@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kSweepLap = 1s;
 constexpr int64_t kScansPerSecond = 2'000'000;
+constexpr size_t kShortestDatagram = 28;
 
 constexpr Seconds kQuietAfterLeast{2};
 constexpr Seconds kQuietAfterMost{20};
@@ -143,8 +144,13 @@ void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
   lent_.take_back(hold);
   if (!hold.on_no_socket(now)) return;
   std::array<uint8_t, kMaxHeaderBytes> buffer;
-  node_.ports.send_to_player(hold.flow.client.address,
-                             build_unreachable(buffer, hold.flow, Direction::kToClient, Unreachable::kPort));
+  const Bytes error = build_unreachable(buffer, hold.flow, Direction::kToClient, Unreachable::kPort);
+  AnswerBudget& budget = node_.notifier.budget();
+  budget.earn(hold.flow, kShortestDatagram);  // The kernel does not say how long it was.
+  const bool may_be_first = hold.udp.errors == 2;
+  if (budget.spend(hold.flow, error.size(), may_be_first ? AnswerBudget::kNews : AnswerBudget::kExtra,
+                   node_.now()))
+    node_.ports.send_to_player(hold.flow.client.address, error);
 }
 
 void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
