@@ -104,6 +104,7 @@ void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
   count_unsent_error(hold, now);
   ended_flows_.end_if_given_up(hold);
   keep_through_split(hold, now);
+  keep_through_block(hold);
 }
 
 void GateExpiry::end_on_removed_address(Hold& hold) {
@@ -121,6 +122,14 @@ void GateExpiry::keep_through_split(Hold& hold, Seconds now) const {
   if (!length) return;
   const Seconds span = *length >= kLinger ? std::chrono::duration_cast<Seconds>(kUdpIdle) : kAfterLastPacket;
   hold.keep_until = std::max(hold.keep_until, now + span);
+}
+
+// The forwarders pass only a few of the blocked clients' datagrams, and a flood may leave this one none. But
+// a block must still free the table of that flood's own flows, which never got past their first datagrams.
+void GateExpiry::keep_through_block(Hold& hold) const {
+  if (!node_.rules.blocks(hold.flow) || udp_timeout_of(node_.settings.services, hold.flow)) return;
+  if (hold.unconfirmed() && hold.heard_at == hold.udp.first_heard_at) return;
+  hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
 }
 
 // A UDP flow that has been quiet for longer than it was active has most likely ended, and must not hold up

@@ -59,6 +59,7 @@ class GateExpiry {
   void sweep_udp(Hold& hold, Seconds now);
   void end_on_removed_address(Hold& hold);
   void keep_through_split(Hold& hold, Seconds now) const;
+  void keep_through_block(Hold& hold) const;
   void tell_if_quiet(Hold& hold, Seconds now);
   void count_unsent_error(Hold& hold, Seconds now);
   bool may_be_given_away(const Flow& flow) const;
