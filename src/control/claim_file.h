@@ -38,6 +38,8 @@ struct HeldClaim {
   // Tells its server from others. It stays through renewals, new targets, and that server's claim after a
   // lapse.
   uint64_t server = kUnknownServer;
+  // When each process's own renewals run out. One in a container shows its end in no other way.
+  std::map<ServerProcess, Clock::time_point> terms{};
 
   // No server has had it. It only reminds the book to take the port out of etcd.
   bool is_blank() const { return !confirmed && ends == kEnded; }
@@ -45,12 +47,16 @@ struct HeldClaim {
   bool is_in_force() const { return confirmed && !is_doubted && is_live(); }
   // Its server may still run, and have players.
   bool has_lapsed() const { return ends != kEnded && !is_live(); }
-  Clock::time_point full_term() const {
-    return ttl_s == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(ttl_s);
+  static Clock::time_point term_of(uint32_t seconds) {
+    return seconds == 0 ? Clock::time_point::max() : Clock::now() + std::chrono::seconds(seconds);
   }
+  Clock::time_point full_term() const { return term_of(ttl_s); }
   void renew() { ends = full_term(), kept_until = kEnded; }
   // Its server could not renew it while the agent stood still, but may have done so since.
   void make_up_for(Clock::time_point began, Clock::duration stall) {
+    for (auto& [process, term] : terms) {
+      if (term > began && term != Clock::time_point::max()) term += stall;
+    }
     for (Clock::time_point* until : {&ends, &kept_until}) {
       if (*until > began && *until != Clock::time_point::max())
         *until = std::min(*until + stall, full_term());

@@ -114,6 +114,8 @@ std::vector<ApiWrite> PodClaims::serve_pod(const nlohmann::json& pod, const Live
     const Name name{wish.backend, port.owner};
     unwanted.erase(name);
     const auto held = live.find(name);
+    // Its container may have gone, and its IP address be the next pod's.
+    if (held == live.end() && pod.at("metadata").contains("deletionTimestamp")) continue;
     held != live.end() && held->second.is_at_gate && held->second.targets == port.targets
         ? ports.push_back(held->second.port)
         : ask("/claim", name, port.targets);
