@@ -5,7 +5,9 @@
 
 #include "fabric/base/clocks.h"
 #include "fabric/tables/pages.h"
+#include "packet/fragment.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -205,6 +207,64 @@ TEST_F(StartupForwarderTest, FetchesRoutesWhenNoForwarderIsLeftAndHandsThemOver)
   hand_over();
   EXPECT_EQ(fabric_.forwarder(1).status().votes, 1);
   EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
+}
+
+using KnownIssueStartup = StartupForwarderTest;
+
+TEST_F(KnownIssueStartup, PacketsArePassedOnThoughTheWallClockHasSteppedBack) {
+  settle();
+  start(30min);
+  from_player(datagram_);
+  run_for(500ms);
+  expect_known_issue("is lost",
+                     [&] { EXPECT_THAT(fabric_.to_servers, SizeIs(1)) << "the datagram is lost"; });
+}
+
+TEST_F(StartupForwarderTest, SendsAReplyOnAndItsForwarderDoesNotSendItAgain) {
+  fabric_.restart_forwarders({1});
+  fabric_.frozen = {1};
+  startup_->on_membership(fabric_.membership(), fabric_.now);
+  const auto id = static_cast<uint32_t>(fabric_.forwarder(1).status().self.id);
+  Owned room(kMaxHeaderBytes);
+  const Bytes reply = build_udp(room, flow_from(2, Protocol::kUdp), Direction::kToClient, {});
+  receive(seal(fabric_.settings.keys.cluster.front(), 5, id, msg::Reply{0, reply}));
+  EXPECT_THAT(plug_.to_players, SizeIs(1));
+  startup_->hand_over(fabric_.forwarder(1), fabric_.now);
+  EXPECT_THAT(fabric_.to_players, IsEmpty());
+}
+
+std::vector<Owned> pieces_of_a_long_datagram(uint32_t id) {
+  Owned room(kMaxHeaderBytes + 2000);
+  std::vector<Owned> pieces;
+  for_each_fragment(build_udp(room, flow_from(2, Protocol::kUdp), Direction::kToServer, Owned(2000, 7)), id,
+                    [&](Bytes piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  return pieces;
+}
+
+TEST_F(StartupForwarderTest, JoinsFragmentsInEitherOrderWhenItIsAlone) {
+  be_alone();
+  for (uint32_t id = 1; id <= 8; ++id) {
+    std::vector<Owned> pieces = pieces_of_a_long_datagram(id);
+    if (id % 2 == 0) std::ranges::reverse(pieces);
+    for (const Owned& piece : pieces) {
+      from_player(piece);
+      if (id % 4 == 3) run_for(2ms);
+    }
+    run_for(200ms);
+    ASSERT_THAT(fabric_.to_servers, SizeIs(id));
+    EXPECT_THAT(parse_packet(fabric_.to_servers.back().bytes, Direction::kToServer).payload, SizeIs(2000));
+  }
+}
+
+TEST_F(StartupForwarderTest, JoinsTheFragmentsThatOthersPassOn) {
+  be_alone();
+  run_for(200ms);
+  uint32_t sender = 2;
+  for (const Owned& piece : pieces_of_a_long_datagram(1))
+    receive(seal(fabric_.settings.keys.cluster.front(), sender++, 1,
+                 msg::Fragment{Ballot{uint64_t{1} << 46}, piece}));
+  run_for(100ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
 // Neither message shows when a host last had the tuple.

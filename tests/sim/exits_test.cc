@@ -3,6 +3,7 @@
 
 #include "fabric/base/timing.h"
 #include "tests/sim/steered.h"
+#include "tests/sim/unanswered.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -21,7 +22,8 @@ struct Clouded : Steered {
   }
 
   Clouded(uint64_t seed, SiteSet exit_sites, Duration one_way = 20ms)
-      : Steered(plan_for(exit_sites, one_way, seed % 2 == 0), seed) {
+      : Clouded(plan_for(exit_sites, one_way, seed % 2 == 0), seed) {}
+  Clouded(Plan plan, uint64_t seed) : Steered(std::move(plan), seed) {
     place_in(1);
     stay_at(0, {});
     connect();
@@ -42,6 +44,27 @@ struct Clouded : Steered {
     EXPECT_LE(added / 1ms, 1000);
     std::cout << "worst added delay: " << added / 1ms << " ms\n";
     expect_all_go_on();
+  }
+};
+
+struct CloudedWithoutEtcd : Clouded {
+  static Plan plan(uint64_t seed, SiteSet exit_sites) {
+    Plan plan = plan_for(exit_sites, 20ms, seed % 2 == 0);
+    plan.clock_error_ppm = 0;  // Or wall clocks would step back: KnownIssueStartup.
+    return plan;
+  }
+
+  CloudedWithoutEtcd(uint64_t seed, SiteSet exit_sites) : Clouded(plan(seed, exit_sites), seed) {
+    world.etcd.stop();
+  }
+
+  void expect_all_go_on_until_etcd_is_back() {
+    run_for(6s);
+    EXPECT_EQ(unanswered(*this), 0);
+    world.etcd.start();
+    run_for(3s);
+    EXPECT_EQ(unanswered(*this), 0);
+    EXPECT_EQ(reset(), 0);
   }
 };
 
@@ -91,6 +114,25 @@ TEST_P(AnExit, ThatWasTheLastLeavesNobodyWaiting) {
   for (const Connection& connection : stage.world.history.connections())
     EXPECT_TRUE(connection.ended) << connection.name();
   EXPECT_EQ(stage.newcomers_refused(), 48);
+}
+
+TEST_P(AnExit, MayRestartWithoutEtcdBesideEveryOtherForwarder) {
+  CloudedWithoutEtcd stage(GetParam(), SiteSet::all());
+  stage.kill_every_forwarder(0ms);
+  stage.expect_all_go_on_until_etcd_is_back();
+}
+
+// Only one of them comes back, and it need not be the one that the host asked last.
+TEST_P(AnExit, ThatIsTheLastMayRestartWithoutEtcd) {
+  for (const SiteId site : {1, 2}) {
+    CloudedWithoutEtcd stage(GetParam(), SiteSet::only(site));
+    Process& survivor = stage.forwarder(site, GetParam() / 2 % 2);
+    stage.restart(survivor);
+    for (Process* forwarder : stage.fleet.forwarders_of(site)) {
+      if (forwarder != &survivor) forwarder->power_off();
+    }
+    stage.expect_all_go_on_until_etcd_is_back();
+  }
 }
 
 TEST(APausedExit, SendsNoReplyThatHasWaitedLong) {

@@ -10,23 +10,26 @@ constexpr Duration kLocalPatience = 30ms;
 
 bool is_first(const Packet& piece) { return headers::read_ip(piece.bytes).fragment_offset == 0; }
 
+NodeId live_home(const Node& node, const Seats& seats, ShardId shard, size_t first_site) {
+  SiteSet draining;
+  for (SiteId site = 0; site < node.settings.sites; ++site) {
+    const Peer* home = node.peers.find(seats.holder(shard, site));
+    draining.set(site, home != nullptr && home->draining());
+  }
+  const NodeId home = seats.first_live_home(shard, first_site, draining);
+  return home != NodeId::kNone ? home : seats.first_live_home(shard, first_site);
+}
+
 }  // namespace
+
+Joiner::Joiner(Node& node, const Seats& seats)
+    : Joiner(node, std::bind_front(live_home, std::cref(node), std::cref(seats))) {}
 
 ShardId Joiner::shard_of(const Packet& piece) const {
   Flow pieces = piece.flow;
   pieces.client.port = static_cast<uint16_t>(piece.fragment_id);
   pieces.service.port = static_cast<uint16_t>(piece.fragment_id >> 16);
   return node_.hasher.key(pieces).shard;
-}
-
-NodeId Joiner::joiner_of(ShardId shard, size_t first_site) const {
-  SiteSet draining;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    const Peer* home = node_.peers.find(seats_.holder(shard, site));
-    draining.set(site, home != nullptr && home->draining());
-  }
-  const NodeId home = seats_.first_live_home(shard, first_site, draining);
-  return home != NodeId::kNone ? home : seats_.first_live_home(shard, first_site);
 }
 
 bool& Joiner::is_scattered(const Packet& piece) {
@@ -53,7 +56,7 @@ std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
   const Packet piece = parse_packet(fragment.packet, Direction::kToServer);
   if (piece.kind != PacketKind::kFragment) return std::nullopt;
   const ShardId shard = shard_of(piece);
-  const bool is_last = joiner_of(shard, shard) == node_.self.id;
+  const bool is_last = joiner_of_(shard, shard) == node_.self.id;
   return add(is_last ? as_last_home_ : as_local_home_, piece, fragment.received);
 }
 
@@ -63,14 +66,14 @@ std::optional<Bytes> Joiner::add(Reassembly& place, const Packet& piece, Ballot 
 }
 
 void Joiner::pass_to_local_home(const Reassembly::Piece& piece) {
-  send(joiner_of(shard_of(parse_packet(piece.packet, Direction::kToServer)), node_.self.site), piece);
+  send(joiner_of_(shard_of(parse_packet(piece.packet, Direction::kToServer)), node_.self.site), piece);
 }
 
 void Joiner::pass_to_last_home(const Reassembly::Piece& piece) {
   if (!between_sites_.open(node_.now())) return node_.counters.add(Counter::kDropNoRoom);
   between_sites_.spend(node_.now(), piece.packet.size());
   const ShardId shard = shard_of(parse_packet(piece.packet, Direction::kToServer));
-  send(joiner_of(shard, shard), piece);
+  send(joiner_of_(shard, shard), piece);
 }
 
 void Joiner::send(NodeId home, const Reassembly::Piece& piece) {

@@ -15,7 +15,11 @@ namespace ff {
 
 class Joiner {
  public:
-  Joiner(Node& node, const Seats& seats) : node_(node), seats_(seats) {}
+  // The forwarder at which a shard's pieces meet, in the first site from that one on that has one.
+  using MeetingPlace = std::function<NodeId(ShardId shard, size_t first_site)>;
+
+  Joiner(Node& node, MeetingPlace joiner_of) : node_(node), joiner_of_(std::move(joiner_of)) {}
+  Joiner(Node& node, const Seats& seats);
 
   // These take a fragment from the router, and one that was passed on to this forwarder. The whole packet is
   // valid until the next call.
@@ -32,11 +36,10 @@ class Joiner {
   void pass_to_last_home(const Reassembly::Piece& piece);
   void send(NodeId home, const Reassembly::Piece& piece);
   ShardId shard_of(const Packet& piece) const;
-  NodeId joiner_of(ShardId shard, size_t first_site) const;
   bool& is_scattered(const Packet& piece);
 
   Node& node_;
-  const Seats& seats_;
+  MeetingPlace joiner_of_;
   // Of the router's pieces: those whose rest may be right behind them, and the others, until the next tick.
   Reassembly begun_{kPlaceBytes, kDeadline};
   Reassembly leaving_{kPlaceBytes, kDeadline};

@@ -3,6 +3,16 @@
 #include "hashing/mix.h"
 
 namespace ff {
+namespace {
+
+enum class Standing : uint8_t { kServes, kDrains, kSilent };
+
+Standing standing_of(const Peer& forwarder, bool lives) {
+  if (!lives) return Standing::kSilent;
+  return forwarder.draining() ? Standing::kDrains : Standing::kServes;
+}
+
+}  // namespace
 
 const ExitChoice::Candidate* ExitChoice::find(NodeId id) const {
   const auto found = std::ranges::find(candidates_, id, &Candidate::id);
@@ -57,21 +67,23 @@ void ExitChoice::rank_forwarders() {
   for (const auto& place : order) ranked_.push_back(std::get<NodeId>(place));
 }
 
-// Forwarders that drain are asked only if no other promises to serve.
+// Forwarders that drain are asked only if no other promises to serve. The monitors take a startup
+// forwarder for dead, so the silent ones are asked too while nobody answers.
 void ExitChoice::list_candidates() {
   std::vector<Candidate> listed;
   SiteSet promising;
-  for (const bool draining : {false, true}) {
-    if (!promising.empty()) break;
+  for (const Standing standing : {Standing::kServes, Standing::kDrains, Standing::kSilent}) {
+    if (!promising.empty() || (standing == Standing::kSilent && hears_any())) break;
     std::array<uint32_t, kMaxSites> taken{};
     for (const NodeId id : ranked_) {
       const Peer& peer = *node_.peers.find(id);
       const SiteId site = peer.info.site;
       if (listed.size() == ExitTable::kMost || promising.size() == 2) break;
       const uint32_t wanted = listed.empty() || listed.front().site == site ? kReplyShares : 1;
-      if (taken[site] == wanted || peer.draining() != draining || !node_.peers.alive(peer)) continue;
-      ++taken[site];
       const Candidate* known = find(id);
+      const bool lives = node_.peers.alive(peer) || (known != nullptr && answers(*known));
+      if (taken[site] == wanted || standing_of(peer, lives) != standing) continue;
+      ++taken[site];
       listed.push_back(known != nullptr
                            ? *known
                            : Candidate{.id = id, .site = site, .first_asked_at = node_.clocks.awake()});

@@ -3,9 +3,12 @@
 #include <set>
 
 #include "fabric/cluster/roster.h"
+#include "fabric/connection/joiner.h"
 #include "fabric/connection/moved_packets.h"
 #include "fabric/dispatcher.h"
+#include "fabric/replies/reply_relay.h"
 #include "fabric/startup/fetched_routes.h"
+#include "fabric/startup/messages.h"
 #include "fabric/startup/passer.h"
 #include "fabric/startup/udp_refusals.h"
 
@@ -25,6 +28,7 @@ bool has_been_relayed(const Opened& datagram, NodeId relay) {
   bool has_packets = false;
   msg::read_all(datagram.body, [&]<typename Message>([[maybe_unused]] const Message& message) {
     if constexpr (std::is_same_v<Message, msg::Relay>) has_packets |= message.channel == Channel::kTunnel;
+    has_packets |= msg::kIn<Message, msg::mp_list<msg::Reply, msg::Fragment>>;
   });
   return has_packets && datagram.header.to == relay;
 }
@@ -37,6 +41,16 @@ void give_up_on(Node& node, Bytes bytes) {
   node.notifier.refuse(packet.flow, packet.seq, Counter::kRefusedTimeout);
 }
 
+// Startup forwarders do not know which of them live, but they do agree on the membership.
+NodeId meeting_place(const Node& node, ShardId shard, size_t first_site) {
+  const Membership* membership = node.peers.membership();
+  for (size_t step = 0; membership != nullptr && step < node.settings.sites; ++step) {
+    const auto& forwarders = *membership->sites[(first_site + step) % node.settings.sites].forwarders;
+    if (!forwarders.empty()) return forwarders[shard % forwarders.size()].node.id;
+  }
+  return NodeId::kNone;
+}
+
 }  // namespace
 
 // The parts that need an id, and which of them takes each message and packet.
@@ -44,6 +58,7 @@ struct StartupForwarder::Speaker {
   Speaker(Settings settings, const NodeInfo& self, Ports& ports, Time started)
       : node(std::move(settings), self, 0, ports, started), started_at(started) {
     node.transport.speak_as_startup_forwarder();
+    replies.set_fit(false);  // Its id is about to be retired, so any registered exit is better.
   }
 
   void on(Peer& from, const msg::Beat& beat) {
@@ -82,6 +97,10 @@ struct StartupForwarder::Speaker {
   void on(Peer& from, const msg::Read& read) {
     if (!uses_routes() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
   }
+  void on(Peer& from, const msg::GetPass& question) { replies.on_get_pass(from, question); }
+  void on(const Peer& /*from*/, const msg::Reply& reply) { replies.on_reply(reply); }
+  void on_reply_tunnel(Bytes datagram) { replies.on_tunnel(datagram); }
+  void on(const Peer& /*from*/, const msg::Fragment& piece) { send_joined(joiner.join(piece), node.now()); }
 
   size_t sites_missed(const auto& word, auto contact_of) {
     node.peers.hear_of(word.roll, word.sites.size());
@@ -112,15 +131,41 @@ struct StartupForwarder::Speaker {
   bool send(Bytes bytes, Time received, bool may_ask) {
     if (node.now() - received >= kDeadline) return false;
     const Packet packet = parse_packet(bytes, Direction::kToServer);
+    switch (packet.kind) {
+      case PacketKind::kTcp:
+      case PacketKind::kUdp:
+      case PacketKind::kIcmpError:
+        return steer(packet, /*may_be_open=*/!packet.is_syn(), received, may_ask);
+      case PacketKind::kFragment:
+        if (!fetches_routes()) break;
+        send_joined(joiner.take(packet, received), received);
+        return true;
+      case PacketKind::kEchoRequest:
+      case PacketKind::kUnsupported:
+      case PacketKind::kTruncated:
+      case PacketKind::kMalformed:
+        break;
+    }
+    return steer(packet, /*may_be_open=*/false, received, may_ask);
+  }
+
+  void send_joined(std::optional<Bytes> whole, Time received) {
+    if (!whole) return;
+    const Packet packet = parse_packet(*whole, Direction::kToServer);
+    if (!packet.has_tuple()) return node.counters.add(Counter::kDropUnsupported);
+    if (!steer(packet, /*may_be_open=*/!packet.is_syn(), received, /*may_ask=*/true))
+      joined.push_back({{whole->begin(), whole->end()}, received});
+  }
+
+  bool steer(const Packet& packet, bool may_be_open, Time received, bool may_ask) {
     const Key key = node.hasher.key(packet.flow);
-    const bool may_be_open = packet.has_tuple() && !packet.is_syn();
     // A SYN that came too late there would go unanswered.
     const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
     const bool is_done = refusals.has_answered(packet.flow, received) ||
                          (may_be_open && uses_routes() && routes.tunnel(packet, key));
     const bool asks = !is_done && may_be_open && may_ask;
     if (asks && fetches_routes()) routes.ask_about(key);
-    if (is_done || (may_pass && passer.pass_on(bytes, key, received))) {
+    if (is_done || (may_pass && passer.pass_on(packet.bytes, key, received))) {
       node.counters.add(Counter::kPlayerPackets);
       return true;
     }
@@ -132,8 +177,19 @@ struct StartupForwarder::Speaker {
     passer.tick();
     routes.tick();
     refusals.tick();
-    if (!fetches_routes()) return Time::max();
-    return has_run_for(kMonitorsSpeakWithin) ? routes.ask_agents() : started_at + kMonitorsSpeakWithin;
+    const Time pieces_due = move_pieces();
+    if (!fetches_routes()) return pieces_due;
+    return std::min(pieces_due, has_run_for(kMonitorsSpeakWithin) ? routes.ask_agents()
+                                                                  : started_at + kMonitorsSpeakWithin);
+  }
+
+  // This forwarder may be their meeting place itself.
+  Time move_pieces() {
+    if (node.peers.find(node.self.id) == nullptr) return Time::max();  // It has no id to speak under.
+    Time due = joiner.tick();
+    for (; const std::optional<Letter> letter = node.transport.take_own(); due = node.now())
+      dispatcher.read({&*letter, 1});
+    return due;
   }
 
   Node node;
@@ -143,6 +199,9 @@ struct StartupForwarder::Speaker {
   FetchedRoutes routes{node};
   UdpRefusals refusals{node};
   RosterFetch roster{node};
+  ReplyRelay replies{node};
+  Joiner joiner{node, std::bind_front(meeting_place, std::cref(node))};
+  std::vector<Waiting> joined;  // They have no way yet.
   Revision heard = Revision::kNone;
   std::set<NodeId> earlier_ids;  // The process has sent under them.
   bool news = false;             // Waiting packets may have a way now.
@@ -191,13 +250,19 @@ void StartupForwarder::on_player_packets(std::span<const Bytes> packets, Time re
   speaker_->node.clocks.advance(now);
   release_waiting();
   for (const Bytes packet : packets) {
-    if (speaker_->send(packet, received, /*may_ask=*/true)) continue;
-    if (waiting_.size() == kMaxWaiting) {
-      speaker_->node.counters.add(Counter::kDropBacklogFull);
-    } else {
-      waiting_.push_back({{packet.begin(), packet.end()}, received});
-    }
+    if (!speaker_->send(packet, received, /*may_ask=*/true)) keep(packet, received);
+    keep_joined();
   }
+}
+
+void StartupForwarder::keep(Bytes packet, Time received) {
+  if (waiting_.size() == kMaxWaiting) return speaker_->node.counters.add(Counter::kDropBacklogFull);
+  waiting_.insert(std::ranges::upper_bound(waiting_, received, {}, &Waiting::received),
+                  {{packet.begin(), packet.end()}, received});
+}
+
+void StartupForwarder::keep_joined() {
+  for (const Waiting& packet : std::exchange(speaker_->joined, {})) keep(packet.bytes, packet.received);
 }
 
 void StartupForwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) {
@@ -214,7 +279,9 @@ void StartupForwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) 
     if (datagrams_.size() == kMaxDatagrams) datagrams_.pop_front();
     datagrams_.emplace_back(datagram.begin(), datagram.end());
   }
+  static_assert(handles_all<Speaker>(msg::ForStartup{}), "handle it, or list it in startup/messages.h");
   speaker_->dispatcher.receive(datagrams);
+  keep_joined();
   heard_ = std::max({heard_, speaker_->heard, registered_at(id_.get())});
   if (auto roster = speaker_->roster.take_news()) on_membership(std::move(roster), now);
 }
@@ -239,6 +306,7 @@ void StartupForwarder::release_waiting() {
   std::erase_if(waiting_, [&](const Waiting& packet) {
     return speaker_->send(packet.bytes, packet.received, may_ask);
   });
+  keep_joined();
 }
 
 void StartupForwarder::expire_waiting() {
@@ -250,6 +318,7 @@ void StartupForwarder::expire_waiting() {
 Time StartupForwarder::tick(Time now) {
   speaker_->node.clocks.advance(now);
   const Time fetch_due = speaker_->tick();
+  keep_joined();
   expire_waiting();
   release_waiting();
   speaker_->node.transport.flush_all();

@@ -1,6 +1,7 @@
 // Looks after the players who reach a forwarder before etcd has registered it, which can take seconds. It
 // passes their packets on to a forwarder that it hears. If there is none, it fetches routes from the agents
 // and tunnels by them. What is left waits for the Forwarder, and a new connection is refused in time.
+// It is an exit for the hosts' replies too.
 //
 // It speaks under the id of the last process at its address. So it never beats, votes, answers for a quorum
 // or resets anybody: all that it tells a node is a hint, a question or a packet, and the gate checks those.
@@ -43,6 +44,8 @@ class StartupForwarder {
 
   void follow_id();
   uint64_t unused_sequence() const;
+  void keep(Bytes packet, Time received);
+  void keep_joined();
   void release_waiting();
   void expire_waiting();
 
