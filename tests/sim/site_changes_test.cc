@@ -1,6 +1,7 @@
 // A running fabric changes its copies and its sites.
 #include "fabric/base/timing.h"
 #include "tests/sim/stage.h"
+#include "tests/sim/unanswered.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -60,6 +61,25 @@ struct ChangingStage : Stage {
     }
   }
 };
+
+// The first site's files list no other.
+TEST(AGrownFabric, KeepsItsPlayersThoughTheFirstSitesNodesRestartWithoutEtcd) {
+  for (const bool agent_is_first : {false, true}) {
+    ChangingStage stage(changing(3, /*spare=*/2));
+    for (const SiteId site : {1, 2}) {
+      stage.world.etcd.add_site(site);
+      stage.expect_quiet_change_to(site + 1, site + 1);
+    }
+    stage.connect();
+    stage.world.etcd.stop();
+    std::vector<Process*> nodes{&stage.forwarder(0, 0), stage.hosts_of(0).front()};
+    if (agent_is_first) std::ranges::reverse(nodes);
+    for (Process* node : nodes) stage.restart(*node);
+    stage.run_for(5s);
+    EXPECT_EQ(unanswered(stage), 0);
+    EXPECT_EQ(stage.reset(), 0);
+  }
+}
 
 TEST(Copies, GoFromSixToThreeToFiveAndBackAndRefuseNobody) {
   ChangingStage stage(changing(6));

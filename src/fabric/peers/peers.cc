@@ -3,6 +3,9 @@
 namespace ff {
 
 Peer* Peers::learn(const NodeInfo& info, bool introduced) {
+  // The fabric may have outgrown the node's file, and only a later site be left to say so.
+  if (own_settings_.heard_roll.sites.empty() && membership() == nullptr && info.site < kMaxSites)
+    own_settings_.sites = std::max(own_settings_.sites, size_t{info.site} + 1);
   if (!is_site(info.site)) return nullptr;
   if (Peer* known = find(info.id)) return introduced && !known->introduced ? &insert(info, true) : known;
   if (passed(info.id)) return nullptr;
