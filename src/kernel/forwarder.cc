@@ -88,6 +88,7 @@ class AtCard {
   explicit AtCard(xdp_md* frame) : frame_(frame) {}
 
   uint32_t size() const { return load_once(frame_->data_end) - load_once(frame_->data) - ETH_HLEN; }
+  static bool is_spared() { return false; }
   static bool may_be_shed() { return true; }
   uint16_t type() const {
     const Word* link = words_at(0, ETH_HLEN + 2);
@@ -154,11 +155,12 @@ class AtDevice {
   }
 
   uint32_t size() const { return skb_->len - link_bytes_; }
+  bool is_spared() const { return skb_->tc_index == kSpared; }
   // Not if a program at its card has seen it, or this host has sent it.
   bool may_be_shed() const {
     Cards* known = cards.find(0);
     const uint32_t card = skb_->ingress_ifindex;
-    if (known == nullptr || card == 0 || card == known->with_xdp || skb_->tc_index == kSpared) return false;
+    if (known == nullptr || card == 0 || card == known->with_xdp || is_spared()) return false;
     if (uint32_t& noted = known->with_players[card % known->with_players.size()]; noted != card) noted = card;
     skb_->tc_index = kSpared;
     return true;
@@ -278,8 +280,9 @@ int take_family(Hook& hook, bool is_joined) {
   plan.from = source.find(thread);
   plan.recent = recent_readings();
   if (slots == nullptr || plan.recent == nullptr) return Hook::kLeft;
-  if (slots->is_leased(plan.recent->ns) && is_policed(plan.packet.key, (plan.packet.flags & tcp::kSyn) != 0,
-                                                      plan.recent->ns, !std::is_same_v<Hook, AtDevice>))
+  if (slots->is_leased(plan.recent->ns) && !hook.is_spared() &&
+      is_policed(plan.packet.key, (plan.packet.flags & tcp::kSyn) != 0, plan.recent->ns,
+                 !std::is_same_v<Hook, AtDevice>))
     return Hook::kDropped;
   uint32_t version = 0;
   const SlotKey& key = plan.packet.key;
