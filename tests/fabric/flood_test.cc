@@ -132,7 +132,12 @@ TEST_F(Flood, ThatRepeatsItsSynsLetsInTheNeighbourOfARealClientAtItsFirstSynAndN
 class RepeatingFlood : public Flood {
  protected:
   static constexpr size_t kPlayers = 20;
-  enum class Client { kPlain, kBehindARandomNat, kBehindAFirewallThatDropsChallenges };
+  enum class Client {
+    kPlain,
+    kBehindARandomNat,
+    kBehindAPoolOfAddresses,
+    kBehindAFirewallThatDropsChallenges
+  };
   struct Outcome {
     size_t served = 0;
     size_t refused = 0;
@@ -193,6 +198,8 @@ class RepeatingFlood : public Flood {
       ++(packet.has(tcp::kRst) ? outcome_.refused : outcome_.served);
     } else if (!packet.has(tcp::kRst) && client != Client::kBehindAFirewallThatDropsChallenges) {
       fabric_.from_player(player.ingress, tcp_packet(player.flow, {.seq = packet.ack, .flags = tcp::kRst}));
+      if (client == Client::kBehindAPoolOfAddresses)
+        player.flow.client.address = IpAddress::v4(player.flow.client.address.low32() - kPlayers);
       if (client != Client::kBehindARandomNat) return;
       ++player.flow.client.port;
       player.isn += 1'000'000;
@@ -224,6 +231,13 @@ TEST_F(RepeatingFlood, AnswersInTimeAPlayerThatNoChallengeReaches) {
 TEST_F(KnownIssueFlood, ThatRepeatsItsSynsRefusesNoPlayerThatNoChallengeReaches) {
   const size_t refused = play(kAtOnce, Client::kBehindAFirewallThatDropsChallenges).refused;
   expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
+}
+
+TEST_F(KnownIssueFlood, ThatRepeatsItsSynsAnswersAPlayerWhoseNatGivesEachSynAnotherAddress) {
+  const Outcome outcome = play(kAfterASecond, Client::kBehindAPoolOfAddresses);
+  expect_known_issue("have no answer", [&] {
+    EXPECT_EQ(outcome.served + outcome.refused, kPlayers) << "the others have no answer";
+  });
 }
 
 TEST_F(RepeatingFlood, DrawsNoMoreThanItSendsAndProvesNothingByGuessing) {

@@ -1,0 +1,95 @@
+// Two faults, or many cuts, that still leave a live player reset or hanging.
+#include <gtest/gtest.h>
+
+#include "tests/known_issue.h"
+#include "tests/sim/steered.h"
+#include "tests/sim/unanswered.h"
+
+namespace ff::lab::sim {
+namespace {
+
+// The servers are in site 2, and their TCP clients at site 1.
+struct ServedAfar : Steered {
+  explicit ServedAfar(std::optional<Duration> write_gap = 1s)
+      : Steered(punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed)) {
+    place_in(2);
+    stay_at(1, {});
+    players.connect_newcomers(24, write_gap);
+    run_for(3s);
+  }
+
+  Process& host() { return *hosts_of(2).front(); }
+  ptrdiff_t open() const {
+    return std::ranges::count_if(world.history.connections(),
+                                 [](const Connection& one) { return !one.ended; });
+  }
+};
+
+TEST(KnownIssueResets, AStalledAgentKeepsItsPlayersThoughItsSiteLosesItsForwarders) {
+  const auto reset_by_a_stall = [](bool has_forwarder) {
+    ServedAfar stage;
+    stage.world.findings.collect();
+    stage.host().pause();
+    stage.run_for(500ms);
+    if (!has_forwarder) stage.forwarder(2, 0).power_off();
+    stage.run_for(4s);
+    return stage.reset();
+  };
+  EXPECT_EQ(reset_by_a_stall(true), 0);
+  const ptrdiff_t reset = reset_by_a_stall(false);
+  expect_known_issue("were reset", [&] { EXPECT_EQ(reset, 0) << "were reset"; });
+}
+
+TEST(KnownIssueHangs, ASilentClientOfARebootedHostIsResetThoughItsLinkLosesFiveMilliseconds) {
+  const auto left_open = [](bool reboots) {
+    ServedAfar stage(std::nullopt);
+    absl::flat_hash_map<Flow, Time> first_reset_at;
+    auto send = std::move(stage.world.send_to_player);
+    stage.world.send_to_player = [&](SiteId site, Bytes bytes) {
+      const Packet packet = parse_packet(bytes, Direction::kToClient);
+      const Time now = stage.world.now();
+      if (!packet.has(tcp::kRst) || now - first_reset_at.try_emplace(packet.flow, now).first->second >= 5ms)
+        send(site, bytes);
+    };
+    stage.host().power_off();
+    stage.run_for(200ms);
+    if (reboots) stage.host().power_on();
+    stage.run_for(20s);
+    return stage.open();
+  };
+  EXPECT_EQ(left_open(false), 0);
+  const ptrdiff_t open = left_open(true);
+  expect_known_issue("not reset", [&] { EXPECT_EQ(open, 0) << "not reset"; });
+}
+
+TEST(KnownIssueNoEtcd, ADeadHostsClientsAreResetThoughEveryForwarderHasRestarted) {
+  ServedAfar stage;
+  stage.world.etcd.stop();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(5s);
+  EXPECT_EQ(unanswered(stage), 0);
+  stage.host().power_off();
+  stage.run_for(5s);
+  expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });
+}
+
+TEST(KnownIssueHangs, NoTcpClientHangsAmongManyOneWayCuts) {
+  const std::vector<std::vector<SiteId>> unheard_at{{1, 3, 4, 5}, {2, 3, 4}, {1},
+                                                    {0, 4},       {1, 3},    {0, 2, 3, 4}};
+  ptrdiff_t hanging = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Stage stage(punctual_plan(std::vector<size_t>(unheard_at.size(), 1), /*udp=*/0, 100ms, Kind::kMixed),
+                seed);
+    stage.world.findings.collect();
+    stage.connect();
+    for (SiteId from = 0; from < unheard_at.size(); ++from) {
+      for (const SiteId to : unheard_at[from]) stage.world.network.link(from, to).cuts = 1;
+    }
+    stage.run_for(4s);
+    hanging += unanswered(stage);
+  }
+  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
