@@ -5,10 +5,19 @@ import socket
 import struct
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM
 
 import pytest
-from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, is_answered, receive_exactly, wait_until
+from harness import (
+    SMALLEST_TOPOLOGY,
+    Lab,
+    assert_echoes,
+    is_answered,
+    processes_that_mention,
+    receive_exactly,
+    wait_until,
+)
 from one_host import (
     HOST,
     assert_refused,
@@ -194,3 +203,14 @@ def test_players_go_on_when_the_exit_dies_and_return_to_its_successor(lab: Lab) 
         wait_until(lambda: shell(lab, "forwarder 1 0", "ss -Hltnp | grep flowfabric || true"), "it is back")
         wait_until(lambda: lab.forwarder_statuses(1)[0]["ready"], "it is ready")
         wait_for_kernels(lab, lambda: play(sockets), replies=40)
+
+
+def test_players_go_on_when_every_forwarder_restarts_without_etcd(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path, SMALLEST_TOPOLOGY + 'replies = "forwarder"') as lab, players(lab) as sockets:
+        wait_for_kernels(lab, lambda: play(sockets), replies=40)
+        old = {pid for node in lab.info["forwarders"] for pid in processes_that_mention(node["config"])}
+        lab.do("control_crash", member="all")
+        for site in range(3):
+            lab.do("forwarder_crash", site=site, forwarder=0, restart_after_ms=0)
+        wait_until(lambda: old.isdisjoint(processes_that_mention(lab.folder)), "they have all ended")
+        wait_until(lambda: all(map(answers, sockets)), "the players are answered")

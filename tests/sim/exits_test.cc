@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 #include "tests/sim/unanswered.h"
 
@@ -133,6 +134,20 @@ TEST_P(AnExit, ThatIsTheLastMayRestartWithoutEtcd) {
     }
     stage.expect_all_go_on_until_etcd_is_back();
   }
+}
+
+// Its queue grows slowly, so that its answers never pause.
+TEST(KnownIssueHangs, AHostLeavesAnExitThatIsSecondsBehind) {
+  Clouded stage(1, SiteSet::all());
+  stage.world.findings.collect();
+  Network& network = stage.world.network;
+  const size_t exit = network.machine_of(stage.forwarder(1, 0).node());
+  network.lateness = [&, began = stage.world.now()](size_t /*from*/, size_t to) {
+    return to == exit ? (stage.world.now() - began) / 2 : Duration{};
+  };
+  stage.run_for(6s);
+  const ptrdiff_t hanging = unanswered(stage);
+  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
 }
 
 TEST(APausedExit, SendsNoReplyThatHasWaitedLong) {

@@ -3,16 +3,6 @@
 #include "hashing/mix.h"
 
 namespace ff {
-namespace {
-
-enum class Standing : uint8_t { kServes, kDrains, kSilent };
-
-Standing standing_of(const Peer& forwarder, bool lives) {
-  if (!lives) return Standing::kSilent;
-  return forwarder.draining() ? Standing::kDrains : Standing::kServes;
-}
-
-}  // namespace
 
 const ExitChoice::Candidate* ExitChoice::find(NodeId id) const {
   const auto found = std::ranges::find(candidates_, id, &Candidate::id);
@@ -67,6 +57,17 @@ void ExitChoice::rank_forwarders() {
   for (const auto& place : order) ranked_.push_back(std::get<NodeId>(place));
 }
 
+ExitChoice::Standing ExitChoice::standing_of(const Peer& forwarder) const {
+  const Candidate* known = find(forwarder.info.id);
+  if (!node_.peers.alive(forwarder) && (known == nullptr || !answers(*known))) return Standing::kSilent;
+  return forwarder.draining() ? Standing::kDrains : Standing::kServes;
+}
+
+ExitChoice::Candidate ExitChoice::as_candidate(const Peer& forwarder) const {
+  if (const Candidate* known = find(forwarder.info.id)) return *known;
+  return {.id = forwarder.info.id, .site = forwarder.info.site, .first_asked_at = node_.clocks.awake()};
+}
+
 // Forwarders that drain are asked only if no other promises to serve. The monitors take a startup
 // forwarder for dead, so the silent ones are asked too while nobody answers.
 void ExitChoice::list_candidates() {
@@ -80,13 +81,9 @@ void ExitChoice::list_candidates() {
       const SiteId site = peer.info.site;
       if (listed.size() == ExitTable::kMost || promising.size() == 2) break;
       const uint32_t wanted = listed.empty() || listed.front().site == site ? kReplyShares : 1;
-      const Candidate* known = find(id);
-      const bool lives = node_.peers.alive(peer) || (known != nullptr && answers(*known));
-      if (taken[site] == wanted || standing_of(peer, lives) != standing) continue;
+      if (taken[site] == wanted || standing_of(peer) != standing) continue;
       ++taken[site];
-      listed.push_back(known != nullptr
-                           ? *known
-                           : Candidate{.id = id, .site = site, .first_asked_at = node_.clocks.awake()});
+      listed.push_back(as_candidate(peer));
       if (is_promising(listed.back())) promising.add(site);
     }
   }

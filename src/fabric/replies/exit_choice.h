@@ -41,9 +41,13 @@ class ExitChoice {
   void serialize(Archive& archive) { archive(candidates_, exits_); }
 
  private:
+  enum class Standing : uint8_t { kServes, kDrains, kSilent };
+
   const Candidate* find(NodeId id) const;
   bool answers(const Candidate& candidate) const;
   bool is_promising(const Candidate& candidate) const;
+  Standing standing_of(const Peer& forwarder) const;
+  Candidate as_candidate(const Peer& forwarder) const;
   void rank_forwarders();
   void list_candidates();
   std::vector<NodeId> best_candidates() const;

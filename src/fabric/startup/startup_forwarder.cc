@@ -99,7 +99,11 @@ struct StartupForwarder::Speaker {
   }
   void on(Peer& from, const msg::GetPass& question) { replies.on_get_pass(from, question); }
   void on(const Peer& /*from*/, const msg::Reply& reply) { replies.on_reply(reply); }
-  void on_reply_tunnel(Bytes datagram) { replies.on_tunnel(datagram); }
+  // The predecessor's program may still take the tunnels for this id, and hand them to a device that is gone.
+  // So an empty one, which tries that way, gets no answer, and its host turns to sealed datagrams.
+  void on_reply_tunnel(Bytes datagram) {
+    if (datagram.size() > ReplyHeader::kBytes) replies.on_tunnel(datagram);
+  }
   void on(const Peer& /*from*/, const msg::Fragment& piece) { send_joined(joiner.join(piece), node.now()); }
 
   size_t sites_missed(const auto& word, auto contact_of) {
