@@ -24,7 +24,7 @@ Ingress::Ingress(Node& node, Home& home)
       joiner_(node, home.seats()),
       answers_(kAnswersPerSecond, kAnswersPerSecond / 10),
       larger_answers_(kLargerAnswersPerSecond, kLargerAnswersPerSecond) {
-  node.notifier.budget().trust([this](const Flow& flow) { return admission().guard().is_known(flow); });
+  node.notifier.budget().trust([this](const Flow& flow) { return admission().guard().is_familiar(flow); });
 }
 
 // Packets go a group at a time, and each step has a short loop of its own, so that the processor overlaps

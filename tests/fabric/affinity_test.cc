@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -31,6 +32,21 @@ TEST(AddressAffinity, CountsAUdpFlowThatGoesOneWay) {
     send_from_each_address(fabric, 2);
     EXPECT_EQ(fabric.holds(6), 2 * kAddresses) << later / 1s;
   }
+}
+
+TEST(KnownIssueAffinity, HoldsForFirstFlowsThatEnterAtTwoSites) {
+  WiredFabric fabric;
+  fabric.settings.services.front().affinity = Affinity::kAddress;
+  fabric.settings.services.front().placement = Placement::kNearest;
+  for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
+  fabric.run_for(500ms);
+  for (const uint16_t site : {1, 2}) fabric.from_player(site, udp_packet(flow_from(site, Protocol::kUdp)));
+  fabric.run_for(500ms);
+  ASSERT_EQ(fabric.to_servers.size(), 2);
+  expect_known_issue("two hosts", [&] {
+    EXPECT_EQ(std::max({fabric.holds(4), fabric.holds(5), fabric.holds(6)}), 2)
+        << "the address has two hosts";
+  });
 }
 
 }  // namespace

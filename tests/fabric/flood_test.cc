@@ -128,6 +128,16 @@ TEST_F(Flood, ThatRepeatsItsSynsLetsInTheNeighbourOfARealClientAtItsFirstSynAndN
   EXPECT_EQ(std::ranges::count(served, stranger), 0);
 }
 
+TEST_F(Flood, LetsInTheNeighbourOfAnotherSitesClientAtItsFirstSyn) {
+  ASSERT_TRUE(connects(player_, 1s));
+  flood(Protocol::kTcp, 3s, 60);
+  Flow neighbour = player_;
+  neighbour.client.address = IpAddress::v4(player_.client.address.low32() ^ 0x4242);
+  fabric_.from_player(2, syn(neighbour));
+  fabric_.run_for(40ms);
+  EXPECT_EQ(std::ranges::count(serve(), neighbour), 1);
+}
+
 // The players are in the flood's own network, so nothing tells their SYNs from its.
 class RepeatingFlood : public Flood {
  protected:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import PROGRAM, Lab, wait_until
+from harness import PROGRAM, SMALLEST_TOPOLOGY, Lab, wait_until
 from one_host import FORWARDER, HOST, is_in_kernel, one_host_lab
 
 SO_RCVBUFFORCE = 33
@@ -108,3 +108,23 @@ def test_a_forwarders_threads_keep_the_order_of_fragmented_datagrams(tmp_path: P
             with open_flow(lab, family) as (client, server):
                 send(client, sizes)
                 assert_in_order(server, sizes)
+
+
+class OvertakenError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OvertakenError)
+def test_known_issue_a_short_reply_waits_for_a_long_one_at_the_exit(tmp_path: Path) -> None:
+    with (
+        one_host_lab(tmp_path, SMALLEST_TOPOLOGY + 'replies = "forwarder"\n') as lab,
+        open_flow(lab, socket.AF_INET) as (client, server),
+    ):
+        for _ in range(20):  # The exit's kernel may have yet to take tunnels.
+            with lab.frozen(lab.info["forwarders"][1]):
+                for size in (1460, SHORT):
+                    server.send(bytes(size))
+                    time.sleep(0.02)
+            if [len(client.recv(9999)) for _ in range(2)] == [SHORT, 1460]:
+                raise OvertakenError
+            time.sleep(0.5)

@@ -3,6 +3,7 @@
 
 #include "fabric/base/timing.h"
 #include "tests/known_issue.h"
+#include "tests/sim/starving.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -18,17 +19,6 @@ size_t datagrams_in(Stage& stage, Duration span) {
   const size_t before = stage.world.network.datagrams_sent();
   stage.run_for(span);
   return stage.world.network.datagrams_sent() - before;
-}
-
-// Until `end`, the process runs for a moment after each wait.
-void starve(Stage& stage, Process& process, Duration wait, Time end, Duration runs = 1ms) {
-  Timeline& timeline = stage.world.timeline;
-  if (timeline.now() + wait > end) return;
-  process.pause();
-  timeline.after(wait, [&, wait, end, runs] {
-    process.resume();
-    timeline.after(runs, [&, wait, end, runs] { starve(stage, process, wait, end, runs); });
-  });
 }
 
 TEST(Starvation, ResetsNobodyThoughSomeNodesWaitMuchLongerThanOthers) {

@@ -39,13 +39,10 @@ class FloodGuard {
   // The client has replied to its server, or its host has vouched for it.
   void on_confirmed(const Flow& flow);
   void on_moved(const Flow& flow) { (flow.is_tcp() ? familiar_ : familiar_by_udp_).add(flow.client.address); }
+  // Here, or in another site, whose players may come here at any moment.
   bool is_familiar(const Flow& flow) const {
-    return familiar_.has(flow.client.address) ||
+    return familiar_.has(flow.client.address) || known_elsewhere_.has(flow.client.address) ||
            (!flow.is_tcp() && familiar_by_udp_.has(flow.client.address));
-  }
-  // Here or in another site.
-  bool is_known(const Flow& flow) const {
-    return is_familiar(flow) || known_elsewhere_.has(flow.client.address);
   }
   // Few datagrams with no route come from its network.
   bool is_quiet(const Flow& flow) const {

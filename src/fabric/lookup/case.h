@@ -32,6 +32,7 @@ struct Attempt {
 
 struct Case : Lookup {
   Time opened_at{};
+  Time opened_awake_at{};
   Backlog backlog;
   Stay stay;
   std::optional<Time> probed_at;
@@ -55,7 +56,8 @@ struct Case : Lookup {
     Lookup::serialize(archive);
     backlog.serialize(archive, budget);
     archive(first_id, first_asked_at, quiet);
-    archive(opened_at, stay, probed_at, evidence, later_evidence, attempt, follows_hints, waiting, briefed);
+    archive(opened_at, opened_awake_at, stay, probed_at, evidence, later_evidence, attempt, follows_hints,
+            waiting, briefed);
   }
 };
 

@@ -20,6 +20,7 @@ Case* Cases::find_or_open(const Key& key) {
   Case& opened = add(key);
   opened.count_by_panel(seats_);
   opened.opened_at = node_.now();
+  opened.opened_awake_at = node_.clocks.awake();
   return &opened;
 }
 
@@ -91,6 +92,15 @@ void Cases::go_wide(Case& open_case, bool bars) {
   const Evidence asked = open_case.evidence.value_or(Evidence{});
   open_case.go_wide(node_, seats_, bars,
                     {open_case.evidence && open_case.key.flow.is_tcp(), asked.seq, asked.ack});
+}
+
+// No packet will open a silent UDP client's case again, and the homes count on it. So it ages by the clock on
+// which it waits, which crawls while this process is starved, for as long as its tuple cannot have reopened.
+void Cases::schedule(Case& open_case, Time due) {
+  const bool is_silent = !open_case.key.flow.is_tcp() && open_case.briefed && !open_case.stay.begun();
+  if (is_silent && open_case.since_asked(node_) < 2 * kLinger)
+    open_case.opened_at = node_.now() - (node_.clocks.awake() - open_case.opened_awake_at);
+  Pending::schedule(open_case, due);
 }
 
 void Cases::close(Case& open_case, Counter backlog_cause) {

@@ -21,11 +21,11 @@ class Cases : private Pending<Case, true> {
   using Pending::find;
   using Pending::prefetch;
   using Pending::run;
-  using Pending::schedule;
   using Pending::size;
 
   // Null if there is no room. A new case has no `due` time, and is not wide.
   Case* find_or_open(const Key& key);
+  void schedule(Case& open_case, Time due);
   void close(Case& open_case, Counter backlog_cause);
 
   void take(Case& open_case, const Packet& packet, Time received, DatagramName name = {});

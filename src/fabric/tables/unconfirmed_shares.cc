@@ -80,18 +80,19 @@ bool UnconfirmedShares::is_flooded(bool familiar) {
   return syns_look_forged() && surplus > (flooded_for_ >= kFirstHandshakes ? kFewSyns : kBeyondARush);
 }
 
-// Every site has a copy of each vote, so ours tell how full the homes are in the site with the fewest.
+// Ours tell how full the other sites' homes are. A connection needs room in only a majority of the sites,
+// and each gate keeps shares of its own.
 double UnconfirmedShares::room_for_this_ingress(const Votes& votes, Protocol protocol) const {
   const size_t shards = node_.settings.shards;
   size_t ingresses = 0;
-  size_t hosts = 0;
-  size_t fewest_homes = shards;
+  absl::InlinedVector<size_t, kMaxSites> homes;
   for (const SiteMembers& site : node_.peers.membership()->sites) {
     ingresses += site.forwarders->size();
-    hosts += site.hosts->size();
-    if (!site.forwarders->empty()) fewest_homes = std::min(fewest_homes, site.forwarders->size());
+    if (!site.forwarders->empty()) homes.push_back(std::min(shards, site.forwarders->size()));
   }
-  const size_t capacity = votes.limit(protocol) * std::clamp<size_t>(hosts, 1, fewest_homes);
+  std::ranges::sort(homes, std::greater());
+  const size_t needed = std::min(homes.size(), node_.settings.roll().majority());
+  const size_t capacity = votes.limit(protocol) * (needed == 0 ? 1 : homes[needed - 1]);
   const size_t flows = own_seats_ == 0 ? 0 : votes.active(protocol) * shards / own_seats_;
   return static_cast<double>(capacity - std::min(flows, capacity)) /
          static_cast<double>(std::max<size_t>(ingresses, 1));

@@ -1,0 +1,47 @@
+"""Scenarios that run only in virtual time, and are judged more strictly than a drill's verdict does."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+
+class MissedDeadlineError(Exception):
+    pass
+
+
+def run(name: str, folder: Path) -> dict:
+    report = folder / "report.json"
+    scenario = Path(__file__).with_name("cases") / f"{name}.toml"
+    subprocess.run([os.environ["DRILL_TWIN"], scenario, "--report", report], check=False)
+    figures = json.loads(report.read_text())
+    assert figures["connections"]["opened"] >= 1000
+    assert [figures["violations"][kind] for kind in ("broken", "misrouted", "blackholed", "doubled")] == [0] * 4
+    return figures
+
+
+def demand_deadlines(name: str, folder: Path) -> None:
+    if any((missed := run(name, folder)["missed"]).values()):
+        raise MissedDeadlineError(missed)
+
+
+@pytest.mark.parametrize("name", ["few-hosts", "few-forwarders"])
+def test_nobody_is_refused_while_a_majority_of_the_sites_has_room(name: str, tmp_path: Path) -> None:
+    assert run(name, tmp_path)["connections"]["refused"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
+def test_known_issue_a_full_table_makes_no_open_connection_late(tmp_path: Path) -> None:
+    demand_deadlines("full-home", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
+def test_known_issue_a_reused_port_is_answered_in_time_beside_a_lag(tmp_path: Path) -> None:
+    demand_deadlines("reused-port-beside-a-lag", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
+def test_known_issue_routers_may_take_a_whole_second(tmp_path: Path) -> None:
+    demand_deadlines("router-of-a-second", tmp_path)
