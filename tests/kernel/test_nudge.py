@@ -3,6 +3,7 @@
 import errno
 import select
 import socket
+from pathlib import Path
 import time
 from pathlib import Path
 
@@ -36,6 +37,21 @@ def test_a_slow_router_costs_under_a_second_only_with_the_nudge(tmp_path, nudge)
     print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
     assert worst_s > GAP_MS / 1000
     assert worst_s <= 1.05 + stood_s if nudge else worst_s > 1.05 - stood_s
+
+
+class SoftError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SoftError)
+def test_known_issue_a_socket_that_asks_for_errors_gets_none_in_a_failover(tmp_path: Path) -> None:
+    with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
+        connection = Arena(lab).join("quiet", "nat-client", socket.AF_INET).client.connection
+        connection.setsockopt(*RECVERR[socket.AF_INET], 1)
+        lab.do("site_down", site=PLAYERS_SITE)
+        rest(2.5)
+        if connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.EHOSTUNREACH:
+            raise SoftError
 
 
 def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path):

@@ -32,8 +32,7 @@ def test_nobody_is_refused_while_a_majority_of_the_sites_has_room(name: str, tmp
     assert run(name, tmp_path)["connections"]["refused"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
-def test_known_issue_a_full_table_makes_no_open_connection_late(tmp_path: Path) -> None:
+def test_a_full_table_makes_no_open_connection_late(tmp_path: Path) -> None:
     demand_deadlines("full-home", tmp_path)
 
 

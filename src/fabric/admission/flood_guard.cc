@@ -94,6 +94,7 @@ void FloodGuard::note_syn(const Flow& flow) {
   if (kernel_.sieve == nullptr) sieve_->charge(kSyn, network);
   if (sieve_->is_quiet(kSyn, network) && !quiet_syns_.take(node_.now()))
     quiet_flood_until_ = node_.now() + 1s;
+  if (questions_.due(node_.now())) ask_other_sites();
 }
 
 void FloodGuard::on_confirmed(const Flow& flow) {
