@@ -8,6 +8,7 @@
 #include <random>
 
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -133,6 +134,38 @@ class Besieged : public testing::TestWithParam<Siege> {
   size_t arrived_ = 0;
   size_t shed_in_kernel_ = 0;
 };
+
+class BesiegedByDatagrams : public Besieged {
+ protected:
+  BesiegedByDatagrams() : Besieged({Forged::kDatagrams, false, true, Origin::kFewNetworks}) {}
+
+  FloodGuard& guard_ = *fabric_.forwarder(1).flood_guard();
+};
+
+TEST_F(BesiegedByDatagrams, AFloodMakesNoNetworkFamiliarAndItsPlayersKeepTheirs) {
+  const Flow player = draw_flow(kHomeNetworks, Protocol::kUdp);
+  const Flow forged = draw_flow(kFloodsNetworks, Protocol::kUdp);
+  guard_.on_confirmed(player);
+  for (int period = 0; period < 3; ++period, fabric_.now += 10min) {
+    run_for(500ms);
+    guard_.on_moved(forged);
+    guard_.on_confirmed(player);
+    EXPECT_FALSE(guard_.is_familiar(forged));
+    EXPECT_TRUE(guard_.is_familiar(player));
+  }
+}
+
+TEST(KnownIssueFamiliarNetworks, IncludeNoIpv6OneIfAllClientsHaveIpv4) {
+  FamiliarNetworks networks;
+  for (uint32_t network = 1; network <= 10'000; ++network) networks.add(IpAddress::v4(network << 16));
+  size_t passing = 0;
+  for (uint16_t network = 0; network < 1000; ++network) {
+    IpAddress stranger = *IpAddress::parse("2001::1");
+    store_be(&stranger.bytes[2], network);
+    passing += networks.has(stranger) ? 1 : 0;
+  }
+  expect_known_issue("pass for known", [&] { EXPECT_LE(passing, 10) << "networks pass for known"; });
+}
 
 // Nobody sends twice.
 TEST_P(Besieged, NewPlayersGetInAndALostSitesPlayersGoOn) {

@@ -100,7 +100,13 @@ void FloodGuard::note_syn(const Flow& flow) {
 void FloodGuard::on_confirmed(const Flow& flow) {
   Traffic& traffic = traffic_[flow.is_tcp() ? kSyn : kDatagram];
   traffic.vain -= kTriesForConfirmed;
-  if (flow.is_tcp() || !traffic.is_flood) on_moved(flow);
+  on_moved(flow);
+}
+
+// A flood's datagrams meet its own flows by chance. They may keep a network familiar, but not make it so.
+void FloodGuard::on_moved(const Flow& flow) {
+  if (flow.is_tcp()) return familiar_.add(flow.client.address);
+  if (!traffic_[kDatagram].is_flood || is_familiar(flow)) familiar_by_udp_.add(flow.client.address);
 }
 
 // `dropped` packets have been found to be of no use, whatever their kind.

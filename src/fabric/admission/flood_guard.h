@@ -38,7 +38,7 @@ class FloodGuard {
 
   // The client has replied to its server, or its host has vouched for it.
   void on_confirmed(const Flow& flow);
-  void on_moved(const Flow& flow) { (flow.is_tcp() ? familiar_ : familiar_by_udp_).add(flow.client.address); }
+  void on_moved(const Flow& flow);
   // Here, or in another site, whose players may come here at any moment.
   bool is_familiar(const Flow& flow) const {
     return familiar_.has(flow.client.address) || known_elsewhere_.has(flow.client.address) ||
