@@ -3,7 +3,6 @@
 import errno
 import select
 import socket
-from pathlib import Path
 import time
 from pathlib import Path
 

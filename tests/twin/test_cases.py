@@ -18,7 +18,9 @@ def run(name: str, folder: Path) -> dict:
     subprocess.run([os.environ["DRILL_TWIN"], scenario, "--report", report], check=False)
     figures = json.loads(report.read_text())
     assert figures["connections"]["opened"] >= 1000
-    assert [figures["violations"][kind] for kind in ("broken", "misrouted", "blackholed", "doubled")] == [0] * 4
+    assert [figures["violations"][kind] for kind in ("broken", "misrouted", "blackholed", "doubled")] == [
+        0
+    ] * 4
     return figures
 
 
