@@ -21,7 +21,7 @@ inline end_round(r) {
 }
 
 inline end_lookup() {
-  lookup.busy = 0; lookup.epoch = 0; lookup.answers = 0; lookup.named = 0; lookup.said_no = 0;
+  lookup.busy = 0; lookup.epoch = 0; lookup.answers = 0; lookup.named = 0; lookup.said_no = 0; lookup.stands = 0;
   for (i : 0 .. HOMES - 1) { home[i].answered = 0 }
 }
 
@@ -63,15 +63,19 @@ inline reset(dead) {
 #define ASK(h) \
   d_step { (lookup.named & ~lookup.said_no & BIT(h)) && RUNS(h) && !(NEW_ISN -> host[h].watched : HOLDS(h)) -> \
            lookup.said_no = lookup.said_no | BIT(h) }
+/* A rebuild raises the minimum of every host that it lists, so any one of them can expose a past quorum. */
+#define ASK_FOR_MINIMUM(h) \
+  d_step { UNAWARE == 1 && lookup.busy && !lookup.stands && RUNS(h) && host[h].minimum <= lookup.epoch -> lookup.stands = 1 }
+#define MAY_END (UNAWARE != 1 || lookup.stands)
 
 active proctype lookups() provided (IN_PLAY) {
 end:
   do
   :: BEGIN(0) :: BEGIN(1) :: BEGIN(2) :: BEGIN(3)
-  :: ASK(0) :: ASK(1)
+  :: ASK(0) :: ASK(1) :: ASK_FOR_MINIMUM(0) :: ASK_FOR_MINIMUM(1)
   :: d_step { lookup.busy -> end_lookup(); settle() }
   /* Verdicts may be wrong, so every named host that has not said no may be declared dead. */
-  :: d_step { lookup.answers >= QUORUM - BROKEN(SHORT_LOOKUP) -> reset(lookup.named & ~lookup.said_no) }
+  :: d_step { lookup.answers >= QUORUM - BROKEN(SHORT_LOOKUP) && MAY_END -> reset(lookup.named & ~lookup.said_no) }
   :: d_step { UDP && BROKEN(UDP_REFUSED_AT_DEADLINE) && lookup.busy -> reset(0) }
   :: d_step { UDP && BROKEN(UDP_REFUSED_FOR_DEAD_VOTE) && lookup.answers >= QUORUM && (lookup.named & BIT(0)) ->
               reset(BIT(0)) }

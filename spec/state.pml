@@ -33,7 +33,8 @@
 #ifndef STALE_VOTES  /* Keep the votes that a RELEASE covers, and let ROUTEs add them. */
 #define STALE_VOTES 0
 #endif
-#ifndef UNAWARE    /* A replaced holder that a rebuild has passed over may go on answering lookups. */
+#ifndef UNAWARE    /* A replaced holder that a rebuild has passed over may go on answering lookups. With 1, a reset
+                      needs a host's word for the epoch, as the proof "gone" does. With 2 it needs none, like "dead". */
 #define UNAWARE 0
 #endif
 #ifndef COLLECT    /* A round's packet is also offered to a collector, which admits it when it has a quorum. */
@@ -179,7 +180,8 @@ typedef Lookup {
   unsigned epoch : 2;
   unsigned answers : 3;
   unsigned named : 2;
-  unsigned said_no : 2
+  unsigned said_no : 2;
+  unsigned stands : 1  /* With UNAWARE: a host has said that it still accepts the lookup's epoch. */
 };
 
 typedef Deposit {

@@ -23,16 +23,19 @@ bool GateListing::is_too_old(const msg::Admit& admit, const Key& key) const {
 }
 
 void GateListing::on_query(Peer& from, const msg::Query& query) {
-  if (Hold* hold = lent_.refreshed(table_.find(node_.hasher.key(query.flow)))) {
+  const Key key = node_.hasher.key(query.flow);
+  const bool may_deny = query.asker == msg::Asker::kEpochCheck
+                            ? table_.header().minimums_read && table_.minimum(key.shard) <= query.relies_on
+                            : !may_miss_hosts(node_, query.relies_on);
+  if (Hold* hold = lent_.refreshed(table_.find(key))) {
     if (hold->disowns(query.numbers)) {
-      if (!may_miss_hosts(node_, query.relies_on))
-        node_.transport.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
+      if (may_deny) node_.transport.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
       return;
     }
     if (query.asker != msg::Asker::kHome) hold->on_lookup(to_seconds(node_.now()));
     node_.transport.send(
         from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns(), hold->is_quiet_udp()});
-  } else if (!may_miss_hosts(node_, query.relies_on) && bars_.heed(from, query.flow, query.bar_ms)) {
+  } else if (may_deny && bars_.heed(from, query.flow, query.bar_ms)) {
     // Until the gate opens, the votes for our id may be another host's.
     const Ballot releases =
         table_.header().minimums_read && kept_votes_.may_free(query.flow) ? floor() : Ballot::kNone;

@@ -216,11 +216,11 @@ void Decider::open(Case& open_case, bool looked_up) {
 
 void Decider::retry(Case& open_case) {
   invariant(open_case.is_wide(), "only a wide case has homes to read again");
-  if (!open_case.quorum_answered(node_)) {
+  const bool is_outdated = open_case.is_outdated(node_, seats_);
+  if (!open_case.quorum_answered(node_) || (is_outdated && open_case.awaits_epoch_check(node_))) {
     // To begin again forgets the hosts' answers. With a bar, the new ones are enough for a refusal.
     const bool bars = is_short_of_time(node_, open_case) || is_nearly_refused(node_, open_case);
-    open_case.is_outdated(node_, seats_) ? cases_.go_wide(open_case, bars)
-                                         : open_case.read_again(node_, seats_);
+    is_outdated ? cases_.go_wide(open_case, bars) : open_case.read_again(node_, seats_);
   }
   advance(open_case);
 }

@@ -94,6 +94,7 @@ Decision probe_in_turn(const Facts& facts) {
 // No live host has the tuple.
 Decision end_unheld(const Facts& facts) {
   const bool dead = facts.candidates == Candidates::kDead;
+  if (!facts.epoch_stands && (facts.tcp || facts.presence)) return wait();
   if (facts.tcp) return end(dead ? Proof::kDead : Proof::kGone);
   // A dead host's vote with no route may have won all the same, at homes that have not answered.
   if (!facts.presence && !dead) return {Action::kForget};

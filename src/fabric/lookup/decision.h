@@ -60,6 +60,7 @@ struct Facts {
   bool homes_answered = false;     // A quorum or, with none in sight, all in sight if they meet every quorum.
   bool hosts_answered = false;     // Every host of a current membership has denied the tuple, or is dead.
   bool sight_answered = false;     // Those homes have, or else every host in sight.
+  bool epoch_stands = true;        // Unless the homes name no host, and may have been replaced.
   std::optional<Duration> barred;  // For so much longer, whoever answered lets no flow of the tuple open.
 
   std::optional<NewFlow> new_flow;

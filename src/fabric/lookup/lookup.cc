@@ -58,6 +58,7 @@ void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) 
     // On very slow links the answers would otherwise never come while it stands.
     barred_until_ = node.now() + std::min(length, std::clamp(answers_take(node), kLongestBar, kCaseLasts));
   }
+  if (!bars || epoch_ != seats.epoch(key.shard)) epoch_check_ = {};
   epoch_ = seats.epoch(key.shard);
   count_by_panel(seats);
   answered_ = {};
@@ -132,6 +133,9 @@ void Lookup::ask_hosts(Node& node) {
     named.asked_at = now;
     node.transport.send(*host, query(node, msg::Asker::kLookup));
   }
+  if (!answered_.empty() && !has_route())
+    epoch_check_.ask(node, key, epoch_,
+                     {.id = id, .flow = key.flow, .asker = msg::Asker::kEpochCheck, .numbers = numbers_});
 }
 
 // The hosts are asked on another channel than the homes, so they answer even while those lag.
@@ -205,7 +209,12 @@ bool Lookup::homes_answered(const Node& node) const {
 }
 
 bool Lookup::doubts_homes(const Node& node) const {
-  return node.peers.may_be_outvoted(panel_) && candidates(node) == Candidates::kNone;
+  return (node.peers.may_be_outvoted(panel_) || epoch_check_.is_in_doubt()) &&
+         candidates(node) == Candidates::kNone;
+}
+
+bool Lookup::awaits_epoch_check(const Node& node) const {
+  return candidates(node) == Candidates::kNone && homes_answered(node) && !epoch_check_.stands(node, key);
 }
 
 bool Lookup::checks_homes(const Node& node) const {
@@ -364,6 +373,7 @@ Facts Lookup::facts(const Node& node) const {
       .homes_answered = counts && homes_answered(node),
       .hosts_answered = counts && denied_by_all(node, Health::kDead),
       .sight_answered = homes_answered(node) || denied_by_all(node, Health::kSuspect),
+      .epoch_stands = !awaits_epoch_check(node),
       .barred = node.now() < barred_until_ ? std::optional(barred_until_ - node.now()) : std::nullopt,
       .silence = silence(node),
   };
@@ -371,6 +381,7 @@ Facts Lookup::facts(const Node& node) const {
 
 Duration Lookup::rest(const Node& node) const {
   Duration rest = quorum_answered(node) ? kLongestRest : patience_;
+  if (awaits_epoch_check(node)) rest = std::min(rest, epoch_check_.rest(node.now()));
   if (awaits_hosts(node)) rest = std::min(rest, kBetweenPings);
   if (const Time overdue_at = homes_overdue_at(node); !quorum_answered(node) && overdue_at > node.now())
     rest = std::min(rest, overdue_at - node.now());

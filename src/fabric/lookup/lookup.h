@@ -5,6 +5,7 @@
 
 #include "fabric/cluster/seats.h"
 #include "fabric/lookup/decision.h"
+#include "fabric/lookup/epoch_check.h"
 #include "table/pacing.h"
 #include "table/pending.h"
 
@@ -45,6 +46,7 @@ class Lookup : public PendingItem {
   bool hear(Node& node, Peer& home, const msg::Votes& votes);
   // A host has answered a search with no.
   void hear_denial(NodeId host);
+  void hear_that_epoch_stands() { epoch_check_.on_answer(); }
   // Nobody had named this host, and other live ones have yet to deny the tuple.
   bool search_goes_on(const Node& node, NodeId denier) const;
 
@@ -58,6 +60,8 @@ class Lookup : public PendingItem {
   }
   bool quorum_answered(const Node& node) const { return answered_.size() >= answers_needed(node); }
   size_t answers_needed(const Node& node) const;
+  // The homes know of no host, and no host has confirmed that they are still the homes.
+  bool awaits_epoch_check(const Node& node) const;
   // Too few homes are in sight or live, or they have had their time.
   bool homes_fail(const Node& node, const Seats& seats) const;
   // The homes know of no host, but may have been replaced. So the hosts are asked too, even the dead.
@@ -89,7 +93,7 @@ class Lookup : public PendingItem {
   void serialize(Archive& archive) {
     archive(wide_at_, waiting_since_, read_at_, searched_at_, asked_the_dead_at_, crossed_at_, proposed_at_,
             barred_until_, patience_, epoch_, panel_, answered_, lacks_quorum_, rebuild_waits_, bars_raised_,
-            named_, deniers_, isns_, numbers_);
+            named_, deniers_, isns_, numbers_, epoch_check_);
   }
 
  private:
@@ -118,6 +122,7 @@ class Lookup : public PendingItem {
   Time barred_until_{};
   Duration patience_{};
   Revision epoch_ = Revision::kNone;
+  EpochCheck epoch_check_;
   Panel panel_;
   SiteSet answered_;  // The homes whose reply counts toward a quorum.
   Isns isns_{};

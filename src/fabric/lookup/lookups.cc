@@ -206,6 +206,10 @@ void Lookups::pursue_unvouched(Case& open_case) {
 void Lookups::on_absent(Peer& from, const msg::Absent& absent) {
   Case* open_case = cases_.find(absent.id);
   if (open_case == nullptr || !open_case->is_wide()) return;
+  if (absent.asker == msg::Asker::kEpochCheck) {  // It has raised no bar, so it is no denial.
+    open_case->hear_that_epoch_stands();
+    return decider_.advance(*open_case);
+  }
   open_case->hear_denial(from.info.id);
   if (absent.asker == msg::Asker::kLookup)
     seats_.send(open_case->key.shard, msg::Release{absent.flow, from.info.id, absent.floor, false});

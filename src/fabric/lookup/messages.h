@@ -5,14 +5,16 @@
 
 namespace ff::msg {
 
-enum class Asker : uint8_t { kHome, kLookup, kSearch, kMovedPacket };  // Each has its own ids.
+enum class Asker : uint8_t { kHome, kLookup, kSearch, kMovedPacket, kEpochCheck };  // Each has its own ids.
 struct Query {
   uint64_t id;
   Flow flow;
   Asker asker;
-  uint16_t bar_ms;     // See fabric/tables/bars.h.
-  Revision relies_on;  // A host that knows a newer membership than this, if it is given, denies nothing.
-  Numbers numbers;     // If they are known, it asks only about that packet's connection.
+  uint16_t bar_ms;  // See fabric/tables/bars.h.
+  // A host that knows a newer membership than this, if it is given, denies nothing. In an epoch check that
+  // goes only for one whose gate demands a later epoch: see fabric/lookup/epoch_check.h.
+  Revision relies_on;
+  Numbers numbers;  // If they are known, it asks only about that packet's connection.
 };
 struct Mine {
   uint64_t id;
