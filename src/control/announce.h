@@ -38,6 +38,7 @@ class Announcer {
     repeat_at_ = now + repeat_;
     say(announcement);
   }
+  void repeat(Time now) { announce(announced_, now); }
   // Those of the services, from the next announcement on.
   virtual void set_addresses(const std::vector<IpAddress>& /*addresses*/) {}
   // What the routers are told, which is less if the route is shared.

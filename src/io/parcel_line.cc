@@ -8,6 +8,8 @@
 
 #include <array>
 #include <cstring>
+#include <fstream>
+#include <random>
 #include <utility>
 
 namespace ff {
@@ -25,6 +27,27 @@ Descriptor open_at(const std::string& name, Call call, const std::string& failur
                static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + size)),
           failure);
   return line;
+}
+
+// The names in this network namespace that are `name`, a slash, and more.
+std::vector<std::string> names_under(const std::string& name) {
+  std::vector<std::string> names;
+  const std::string wanted = " @" + name + '/';
+  std::ifstream sockets("/proc/thread-self/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    if (const size_t at = line.find(wanted); at != std::string::npos) names.push_back(line.substr(at + 2));
+  }
+  return names;
+}
+
+Descriptor bind_at_or_under(const std::string& name, const std::string& failure) {
+  try {
+    return open_at(name, ::bind, failure);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::address_in_use) throw;
+  }
+  std::random_device random;
+  return open_at(name + '/' + std::to_string(uint64_t{random()} << 32 | random()), ::bind, failure);
 }
 
 // A message of one byte, with room for descriptors.
@@ -51,7 +74,7 @@ std::vector<uint8_t> read_whole(const Descriptor& file, size_t most_bytes) {
 
 Descriptor ParcelLine::listen(const std::string& name) {
   const std::string failure = "cannot listen on @" + name;
-  Descriptor listener = open_at(name, ::bind, failure);
+  Descriptor listener = bind_at_or_under(name, failure);
   checked(::listen(listener.get(), 1), failure);
   return listener;
 }
@@ -62,6 +85,13 @@ ParcelLine ParcelLine::accept(const Descriptor& listener) {
 }
 
 ParcelLine ParcelLine::connect(const std::string& name) {
+  for (const std::string& other : names_under(name)) {
+    try {
+      return ParcelLine(open_at(other, ::connect, other));
+    } catch (const std::runtime_error&) {
+      continue;  // Another user's.
+    }
+  }
   return ParcelLine(open_at(name, ::connect, "no running node listens on @" + name));
 }
 

@@ -19,6 +19,7 @@ struct Parcel {
 // No call waits. Each throws if the other process is another user's or has hung up.
 class ParcelLine {
  public:
+  // Any user can take `name` first. Then it listens under one that nobody can foresee, which connect() finds.
   static Descriptor listen(const std::string& name);
   static ParcelLine accept(const Descriptor& listener);
   static ParcelLine connect(const std::string& name);

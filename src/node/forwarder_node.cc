@@ -241,7 +241,7 @@ void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> prede
     control.reload();  // The predecessor may have been told to, after this process had read the file.
   }
   if (startup) std::exchange(startup, nullptr)->hand_over(node.forwarder());
-  if (loop_.run(node, control) == PacketLoop::End::kHandedOver) return;
+  if (loop_.run(node, control, &announcer) == PacketLoop::End::kHandedOver) return;
   if (!control.retire(kRetirePatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
 }
 

@@ -43,8 +43,8 @@ std::vector<std::string> sign(const Config& config, std::string_view side, const
 }
 
 std::string describe(const LinkConfig& link) {
-  return fmt::format("{} {} {} {}", static_cast<int>(link.kind), link.listen.to_string(), link.interface,
-                     link.in_kernel);
+  return fmt::format("{} {} {} {} {} {}", static_cast<int>(link.kind), link.listen.to_string(),
+                     link.interface, link.uplink, link.generic, link.in_kernel);
 }
 
 constexpr const char* kServiceAddresses = "service.addresses";  // Empty if they are applied, and may change.
@@ -149,8 +149,8 @@ void Predecessor::take_over(absl::FunctionRef<Revision()> known,
   line_.send({});
 }
 
-Succession::Succession(const Config& config, Inheritance& inheritance, Estate& estate)
-    : inheritance_(inheritance), estate_(estate) {
+Succession::Succession(const Config& config, Inheritance& inheritance, Estate& estate, Announcer* announcer)
+    : inheritance_(inheritance), estate_(estate), announcer_(announcer) {
   try {
     listener_ =
         inheritance.open("handover", [&] { return ParcelLine::listen(handover_socket_name(config)); });
@@ -248,10 +248,23 @@ bool Succession::answer(const Parcel& request, Time now) {
 // Either the confirmation is here after stop_receiving(), or sending it fails. So only one process goes on.
 void Succession::await_confirmation() const {
   const ParcelLine& caller = caller_.value();
-  if (!readable_within(caller, kConfirmationPatience))
-    spdlog::warn("the other process did not confirm in time");
+  bool has_answered = false;
+  for (const Time end = clock_now() + kConfirmationPatience; !has_answered && clock_now() < end;) {
+    keep_route();
+    has_answered = readable_within(caller, kAnnounceEvery / 2);
+  }
+  if (!has_answered) spdlog::warn("the other process did not confirm in time");
   caller.stop_receiving();
   if (!caller.receive()) throw std::runtime_error("the other process has hung up");
+}
+
+// It must not throw, since the successor may have confirmed. Whichever process goes on meets the error again.
+void Succession::keep_route() const {
+  try {
+    if (announcer_ != nullptr) announcer_->repeat(clock_now());
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{}", error.what());
+  }
 }
 
 void Succession::hang_up(std::string_view why) {

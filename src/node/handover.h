@@ -8,6 +8,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "control/announce.h"
 #include "control/config/config.h"
 #include "io/inheritance.h"
 #include "io/parcel_line.h"
@@ -51,7 +52,8 @@ class Succession {
     virtual void abandon_handover() = 0;
   };
 
-  Succession(const Config& config, Inheritance& inheritance, Estate& estate);
+  // A forwarder's `announcer` keeps its route while it waits for the successor's last word.
+  Succession(const Config& config, Inheritance& inheritance, Estate& estate, Announcer* announcer);
 
   // Readable when serve() has something to do.
   int fd() const { return poller_.fd(); }
@@ -71,10 +73,12 @@ class Succession {
   void welcome(const Config& config, Stranger stranger, const Parcel& reply, Time now);
   bool answer(const Parcel& request, Time now);
   void await_confirmation() const;
+  void keep_route() const;
   void hang_up(std::string_view why);
 
   const Inheritance& inheritance_;
   Estate& estate_;
+  Announcer* announcer_;
   Descriptor listener_;
   Poller poller_;
   std::optional<Stranger> stranger_;  // It has not signed yet, and makes way for the next.

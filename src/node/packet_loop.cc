@@ -116,8 +116,8 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control,
   return std::nullopt;
 }
 
-PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control) {
-  Succession succession(control.config(), inheritance_, node);
+PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* announcer) {
+  Succession succession(control.config(), inheritance_, node, announcer);
   Pollers pollers;
   for (Poller* poller : {&pollers.idle, &pollers.resting}) {
     poller->watch(succession.fd(), kSuccessor);

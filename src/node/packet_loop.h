@@ -68,7 +68,7 @@ class PacketLoop {
                                            const std::optional<Predecessor>& predecessor,
                                            Interim* interim = nullptr);
   enum class End : uint8_t { kByItself, kHandedOver };
-  End run(Node& node, ControlPlane& control);
+  End run(Node& node, ControlPlane& control, Announcer* announcer = nullptr);
 
   void send_datagram(const Endpoint& to, Bytes datagram) {
     fabric_.send(to, datagram, datagram[kDscpOffset]);

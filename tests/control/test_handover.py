@@ -132,6 +132,30 @@ def test_a_failed_handover_leaves_the_running_node_as_it_was(fabric):
     assert fabric.play(5000) == owner
 
 
+def test_a_forwarder_keeps_its_route_while_it_waits_for_a_hung_successor(fabric: Fabric) -> None:
+    """It announces as seldom as the wait is long, so one try may just miss that."""
+    node = "west-forwarder"
+    fabric.start_all()
+
+    def announces_during_the_wait(phase_s: float) -> bool:
+        time.sleep(phase_s)
+        with call(fabric, node) as line, socket.socket(type=socket.SOCK_DGRAM) as router:
+            sign_in(line, fabric, node)
+            send_parcel(line, b"\xff\xff\x7f")
+            receive_parcel(line)
+            router.bind(endpoint(fabric.config(node)["routing"]["routers"][0]))
+            router.settimeout(30)
+            own = next(said for said in iter(lambda: router.recv(100), b"") if said.startswith(b"0 0 "))
+            assert b"withdraw" not in own
+            try:
+                send_parcel(line, b"")  # It can be confirmed only while the wait lasts.
+            except ConnectionError:
+                return False
+            return True
+
+    assert any(announces_during_the_wait(turn / 25) for turn in range(10))
+
+
 @pytest.mark.parametrize("node", NODES)
 def test_a_successor_with_a_changed_service_takes_nothing_over(fabric: Fabric, node: str) -> None:
     fabric.start_all()
@@ -206,6 +230,25 @@ def test_a_successor_takes_nothing_from_a_listener_without_the_key(fabric: Fabri
             receive_parcel(line)
             send_parcel(line, recorded)
             assert "is not the running node's key" in outcome.result()
+
+
+@pytest.mark.parametrize("node", NODES)
+def test_a_node_hands_over_though_a_stranger_has_taken_its_sockets_name(fabric: Fabric, node: str) -> None:
+    with contextlib.ExitStack() as stack:
+        for suffix, user in ("", 0), ("/0", 65534), ("/z", 65534):
+            squatter = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+            squatter.bind(socket_name(fabric, node) + suffix)
+            os.seteuid(user)
+            squatter.listen()
+            os.seteuid(0)
+        fabric.start_all()
+        owner = fabric.play(5000)
+        for _ in range(2):
+            predecessor = fabric.processes[node]
+            fabric.spawn(node, [PROGRAM, node.split("-")[1], "--config", fabric.file(node), "--take-over"])
+            stack.callback(predecessor.kill)
+            assert predecessor.wait(30) == 0
+        assert fabric.play(5000) == owner
 
 
 def test_a_successor_that_fails_changes_nothing_in_state_dir(fabric: Fabric) -> None:

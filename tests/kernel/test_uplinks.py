@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,7 +11,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+from harness import PROGRAM, SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
 from one_host import (
     HOST,
     add_second_card,
@@ -305,3 +306,11 @@ def test_a_home_with_no_way_back_has_its_clients_reset_by_another_forwarder(tmp_
             player.settimeout(2)
             with pytest.raises(ConnectionResetError):
                 player.recv(1)
+
+
+def test_a_successor_with_another_uplink_is_refused(lab: Lab) -> None:
+    add_setting(lab, "uplink = 'eht0'")
+    file = lab.backend(1, 0)["config"]
+    successor = lab.start(HOST, PROGRAM, "agent", "--config", file, "--take-over", stderr=subprocess.STDOUT)
+    assert "servers: differs from the running node's" in successor.communicate(timeout=30)[0]
+    assert_served(lab)
