@@ -72,14 +72,15 @@ def test_the_changelogs_upgrade(tmp_path: Path, monkeypatch: pytest.MonkeyPatch)
             before = stored()
             assert 170 in before[1]
             assert 7001 in before[2]
-            stop(list(forwarders.values()))
-            assert json.loads(operate("forwarder", "list", "--json")) == []
-            stop(list(agents.values()))
             for role, nodes in (("agent", agents), ("forwarder", forwarders)):
                 for place, config in nodes.items():
+                    assert lab.start(place, PROGRAM, role, "--config", config, "--take-over").wait(30) == 1
+                    assert processes_that_mention(config), "the old process goes on"
+                    stop([config])
                     lab.start(place, PROGRAM, role, "--config", config)
-                for place, config in nodes.items():
                     lab.wait_for_port(place, lab.fabric_port({"config": config}, "admin"))
+                    wait_until(lambda: json.loads(operate("status", "--json"))["can_lose_a_site"], "yes")
+                    let_in(crowd, 100)
             everybody = lab.info["forwarders"] + lab.info["backends"]
             wait_until(lambda: all(lab.status(node)["ready"] for node in everybody), "all are back")
             let_in(crowd, 300)
