@@ -135,7 +135,6 @@ void retire_surveyed(Session& session, Survey& survey, SiteId site) {
     check_again(forwarder.record.node, fmt::format("forwarder {}", forwarder.record.number));
     session.operations.retire(forwarder.record);
   }
-  session.operations.forget_overrides(site);
 }
 
 void retire_site(Session& session) {

@@ -65,6 +65,55 @@ void read_process(std::map<std::string, std::string>& query, ClaimRequest& read)
   }
 }
 
+// With no `ports`, it is for any.
+ClaimRequest for_backend(ClaimRequest read, const Config& config, size_t position,
+                         std::optional<PortRange> ports) {
+  const BackendConfig& backend = config.backends[position];
+  read.claimant.backend = static_cast<uint16_t>(position);
+  for (uint16_t at = 0; const BackendConfig& other : config.backends) {
+    if (other.is_superseded && !backend.is_superseded && other.service == backend.service)
+      read.predecessors.insert(at);
+    ++at;
+  }
+  if (!ports) read.any_port_of = backend.service;
+  for (uint32_t port = ports ? ports->first : 0; ports && port <= ports->last; ++port)
+    read.ports.push_back({backend.service, static_cast<uint16_t>(port)});
+  return read;
+}
+
+ClaimRequest for_its_backend(const ClaimRequest& read, const Config& config, const std::string& name,
+                             std::optional<PortRange> range, const IsHeld& is_held) {
+  const bool is_any = !range;
+  const auto fits = [&](const BackendConfig& backend) {
+    return backend.has_service && (name.empty() ? !backend.is_superseded : backend.name == name) &&
+           (is_any ? config.settings.services[backend.service].placement == Placement::kClaimed
+                   : has_port(config.settings.services[backend.service], range.value_or(PortRange{}).first));
+  };
+  const auto fitting = std::ranges::count_if(config.backends, fits);
+  require(!is_any || fitting > 0, R"(ports: "any" needs a backend whose service has placement = "claimed")");
+  require(!is_any || !read.claimant.owner.empty(),
+          R"(ports: "any" needs an owner, by which it is found again)");
+  require(fitting > 0, "no such backend of this host serves that port");
+  std::vector<ClaimRequest> meant;
+  for (size_t backend = 0; backend < config.backends.size(); ++backend) {
+    if (!fits(config.backends[backend])) continue;
+    ClaimRequest one = for_backend(read, config, backend, range);
+    if (fitting == 1 || is_held(one)) meant.push_back(std::move(one));
+  }
+  require(meant.size() == 1, "several backends of this host serve that port; name one");
+  return meant.front();
+}
+
+void read_targets(const std::string& list, const Config& config, const Service& service, ClaimRequest& read) {
+  for (const auto text : absl::StrSplit(list, ',', absl::SkipEmpty())) {
+    require(config.agent.servers.kind == LinkKind::kTun, R"(target: needs servers.kind = "tun")");
+    const std::string problem = add_target(read.targets, std::string(text), service);
+    require(problem.empty(), "target: " + problem);
+    require(read.targets.back().port + read.ports.size() <= UINT16_MAX + 1U,
+            "target: the range would pass port 65535");
+  }
+}
+
 }  // namespace
 
 bool Claimant::has_ended() const { return are_visible && std::ranges::none_of(processes, may_run); }
@@ -98,7 +147,7 @@ std::string pid_namespace() {
   return stat("/proc/self/ns/pid", &facts) == 0 ? std::to_string(facts.st_ino) : "";
 }
 
-ClaimRequest read_claim_request(const Config& config, const AdminRequest& request) {
+ClaimRequest read_claim_request(const Config& config, const AdminRequest& request, const IsHeld& is_held) {
   for (const auto& [name, value] : request.query) {
     require(name.empty() || std::ranges::count(kParameters, name) > 0,
             fmt::format("unknown parameter {:?}; they are {}", name, fmt::join(kParameters, ", ")));
@@ -124,41 +173,16 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
         });
       }))
     return read;
-  const auto fits = [&](const BackendConfig& backend) {
-    return backend.has_service &&
-           (query["backend"].empty() ? !backend.is_superseded : backend.name == query["backend"]) &&
-           (is_any ? config.settings.services[backend.service].placement == Placement::kClaimed
-                   : has_port(config.settings.services[backend.service], range->first));
-  };
-  const auto fitting = std::ranges::count_if(config.backends, fits);
-  require(!is_any || fitting > 0, R"(ports: "any" needs a backend whose service has placement = "claimed")");
-  require(!is_any || !read.claimant.owner.empty(),
-          R"(ports: "any" needs an owner, by which it is found again)");
-  require(fitting > 0, "no such backend of this host serves that port");
-  require(fitting == 1, "several backends of this host serve that port; name one");
-  const auto backend = std::ranges::find_if(config.backends, fits);
-  read.claimant.backend = static_cast<uint16_t>(backend - config.backends.begin());
-  for (uint16_t position = 0; const BackendConfig& other : config.backends) {
-    if (other.is_superseded && !backend->is_superseded && other.service == backend->service)
-      read.predecessors.insert(position);
-    ++position;
-  }
-  if (is_any) read.any_port_of = backend->service;
-  for (uint32_t port = range->first; !is_any && port <= range->last; ++port) {
-    require(has_port(config.settings.services[backend->service], port),
-            fmt::format("the backend's service has no port {}", port));
-    read.ports.push_back({backend->service, static_cast<uint16_t>(port)});
-  }
+  read = for_its_backend(read, config, query["backend"], is_any ? std::nullopt : range, is_held);
+  const Service& service = config.settings.services[config.backends[read.claimant.backend].service];
+  for (const ServicePort port : read.ports)
+    require(has_port(service, port.port), fmt::format("the backend's service has no port {}", port.port));
   for (const PortClash& clash : port_clashes(config))
     require(read.release || std::ranges::count(read.ports, clash.port) == 0, clash.problem);
-  for (const auto text : absl::StrSplit(query["target"], ',', absl::SkipEmpty())) {
-    require(config.agent.servers.kind == LinkKind::kTun, R"(target: needs servers.kind = "tun")");
-    const std::string problem =
-        add_target(read.targets, std::string(text), config.settings.services[backend->service]);
-    require(problem.empty(), "target: " + problem);
-    require(read.targets.back().port + read.ports.size() <= UINT16_MAX + 1U,
-            "target: the range would pass port 65535");
-  }
+  // The service may have lost an address family since the claim was made.
+  const Service of_both_families{.addresses = {IpAddress::v4(0), IpAddress{}}};
+  if (!query["target"].empty())
+    read_targets(query["target"], config, is_held(read) ? of_both_families : service, read);
   return read;
 }
 

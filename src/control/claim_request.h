@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <set>
 
 #include "control/admin/server.h"
@@ -55,7 +56,12 @@ struct ClaimRequest {
 // This process's, as the parameter `pid_namespace` gives it. Empty if it is not known.
 std::string pid_namespace();
 
+// Whether a request is about a claim that its server has. It stays valid through changes of services and
+// backends after which a new one would not be.
+using IsHeld = std::function<bool(const ClaimRequest&)>;
 // Throws InputError.
-ClaimRequest read_claim_request(const Config& config, const AdminRequest& request);
+ClaimRequest read_claim_request(
+    const Config& config, const AdminRequest& request,
+    const IsHeld& is_held = [](const ClaimRequest& /*any*/) { return false; });
 
 }  // namespace ff

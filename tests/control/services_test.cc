@@ -1,6 +1,8 @@
 // Applied services: their file, their numbers, their record in etcd, and the nodes' copies.
 #include <future>
 
+#include "control/claim_request.h"
+#include "control/operate/claim_list.h"
 #include "control/services/apply.h"
 #include "control/services/local_backends.h"
 #include "fabric/placement/backends.h"
@@ -187,6 +189,16 @@ TEST(BackendsOfServices, OneWhoseServiceHasGoneLeavesTheLastNumberAlone) {
   EXPECT_EQ(overridden(backend_records(config.backends), {{"old", {.weight = 5}}}).at(0).weight, 0);
 }
 
+TEST(BackendsOfServices, AClaimIsRenewedWithATargetOfAFamilyThatHasGone) {
+  const Scratch folder;
+  Config config = with_services(parse_config(agent_file({"http://127.0.0.1:1"}), folder / "node.toml"),
+                                ServiceRecord{.in_force = services_named({"game"})});
+  config.agent.servers.kind = LinkKind::kTun;
+  const AdminRequest request{true, "/claim", {{"ports", "1"}, {"backend", "b0"}, {"target", "[fd17::2]:1"}}};
+  EXPECT_THROW(read_claim_request(config, request), InputError);
+  EXPECT_NO_THROW(read_claim_request(config, request, [](const ClaimRequest& /*any*/) { return true; }));
+}
+
 TEST(BackendsOfServices, OneOfTheNewNameTakesNoPlayersFromAnotherTarget) {
   const Scratch folder;
   const ServiceRecord renamed{.in_force =
@@ -202,6 +214,28 @@ TEST(BackendsOfServices, OneOfTheNewNameTakesNoPlayersFromAnotherTarget) {
   ++next.backends.back().targets[0].port;
   EXPECT_THAT([&] { check_reload(running, next); }, ThrowsMessage<InputError>(HasSubstr("drain it")));
   EXPECT_NO_THROW(check_reload(running, next, {.drained_backends = {"b0"}}));
+}
+
+class AStrayMember : public WithEtcd {
+ protected:
+  AStrayMember() : WithEtcd(3) {}
+};
+
+TEST_F(AStrayMember, IsNotAskedForTheServices) {
+  Node(forwarder()).join();
+  cluster.force_the_first_apart();
+  for (const std::string& url : cluster.urls()) etcd::Client({{url}}, 60s).run(etcd::Txn().read("ready"));
+  apply_services(forwarder(), services_named({"game", "chat"}), {.force = true});
+  EXPECT_THAT(names_in(read_service_record(forwarder()).in_force), ElementsAre("game", "chat"));
+  const std::string text = agent_file(cluster.urls()) + "service = 'chat'\n";
+  EXPECT_EQ(load_config(text, folder / "node.toml").backends.at(1).service, 1);
+  const Config config = forwarder();
+  etcd::Client({{cluster.urls()[1]}}, 60s)
+      .run(etcd::Txn().put(KeySpace(config).claim({0, 1}),
+                           encode(ClaimRecord{NodeId{9}, KeySpace(config).host(0, "h0")})));
+  Operator operations(config, 60s);
+  Surveyor surveyor(config);
+  EXPECT_EQ(list_claims(config, surveyor.read(operations), surveyor.admins()).size(), 1);
 }
 
 TEST(KeptServices, AreNotGivenUpForOlderOnes) {

@@ -58,6 +58,16 @@ def test_a_port_leaves_its_claim_and_its_blocks_only_by_force(fabric: Fabric) ->
     assert "no service is named" in fabric.run("block", "add", PLAYER, "--service", "racer", status=2)
 
 
+def test_a_claim_is_renewed_beside_a_new_service_with_the_same_ports(fabric: Fabric) -> None:
+    claim = "/claim?ports=7777&owner=first"
+    assert fabric.post(AGENT, claim) == 200
+    apply(fabric, service("game", 7777) + service("racer", 7777).replace(SERVICE[0], "203.0.113.9"))
+    add_backend(fabric, "racer0", "racer")
+    assert fabric.post(AGENT, claim) == 200
+    assert fabric.post(AGENT, claim.replace("first", "second")) == 400
+    assert fabric.post(AGENT, claim.replace("claim", "release")) == 200
+
+
 def test_no_claim_slips_in_between_the_count_and_the_change(fabric: Fabric) -> None:
     apply(fabric, service("game", 7777, 7778))
     [(key, value)] = fabric.stored("common/services").items()
@@ -100,6 +110,14 @@ def test_undoing_a_removal_leaves_the_operators_own_drains(fabric: Fabric) -> No
     fabric.run("site", "add", "east")
     east = fabric.ask("status")["sites"][SITES.index("east")]
     assert (east["draining"], east["servers_draining"], east["forwarders_draining"]) == (False, True, 1)
+
+
+def test_a_retired_sites_hosts_return_with_their_drains(fabric: Fabric) -> None:
+    fabric.run("backend", "drain", "east/host0")
+    fabric.kill("east-forwarder", "east-agent")
+    fabric.run("site", "retire", "east", "--force")
+    fabric.start("east-agent")
+    assert eventually(lambda: fabric.ask("backend", "list", "east"))[0]["draining"]
 
 
 def test_a_reload_confirms_no_other_file(fabric: Fabric) -> None:

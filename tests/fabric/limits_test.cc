@@ -258,6 +258,20 @@ TEST_P(EachKindOfFlow, AMovedPlayerMeetsNoLimit) {
   for (const Flow& flow : flows) EXPECT_EQ(arcade.stream(flow, 20, 0s), 20);
 }
 
+TEST_P(EachKindOfFlow, ANewAgentCountsAnAddressBeforeItAdmitsMore) {
+  Arcade arcade({.flows_per_address = 3});
+  ASSERT_EQ(arcade.open(60, noisy()).size(), 9);
+  for (int step = 0; step < 60; ++step) {
+    arcade.send(noisy()(arcade.next_port++), tcp::kSyn);
+    if (step % 10 == 9) {
+      for (const uint32_t id : {4, 5, 6}) arcade.fabric.hand_over(id);
+    }
+    arcade.run_for(1ms);
+  }
+  arcade.run_for(500ms);
+  EXPECT_EQ(arcade.answered.size(), 9);
+}
+
 TEST_P(EachKindOfFlow, ABlockRefusesNewConnectionsAndSilencesOpenOnes) {
   Arcade arcade;
   const Flow open = arcade.open(1, noisy()).at(0);

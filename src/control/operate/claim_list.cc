@@ -19,6 +19,7 @@ std::vector<etcd::Entry> claims_in_force(Store& store, const Membership& members
 
 nlohmann::json list_claims(const Config& config, const Survey& survey, AdminClient& admins) {
   Store store(config, 10s);
+  store.client().check_cluster();
   std::map<ServicePort, nlohmann::json> rows;
   std::map<NodeId, std::set<ServicePort>> by_host;
   const std::vector<Service>& services = config.settings.services;

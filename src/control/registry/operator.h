@@ -56,6 +56,7 @@ class Operator {
   bool set_servers_draining(const std::string& site, bool draining, const Premise& premise = {});
 
   // For the nodes of a site that is retired. Nothing happens if that one is no longer registered.
+  // A host's overrides stay, for the site's return.
   void retire(const HostRecord& host);
   void retire(const ForwarderRecord& forwarder);
   // Of the site's hosts that are not registered.

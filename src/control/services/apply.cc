@@ -319,8 +319,9 @@ AppliedServices apply_services(const Config& config, const ServiceList& wanted, 
 
 ServiceRecord read_service_record(const Config& config) {
   const KeySpace keys(config);
-  const etcd::Outcome stored = etcd::Client(config.etcd, kCommandsEtcdPatience)
-                                   .run(etcd::Txn().read(keys.services()).read(keys.fabric()));
+  etcd::Client client(config.etcd, kCommandsEtcdPatience);
+  client.check_cluster();
+  const etcd::Outcome stored = client.run(etcd::Txn().read(keys.services()).read(keys.fabric()));
   if (const etcd::Entry fabric = stored.find(keys.fabric()); fabric.exists())
     check_fits(config, decode_fabric(fabric));
   return decode_services(stored.find(keys.services()), Proposal::kNames);

@@ -10,7 +10,7 @@
 namespace ff {
 namespace {
 
-constexpr Duration kLoadingPatience = 2s;
+constexpr Duration kLoadingPatience = 3s;  // The check of the cluster may take one of them.
 
 std::filesystem::path copy_path(const Config& config) {
   if (config.role == Role::kAgent) return config.agent.state_dir / "applied-services";
@@ -53,6 +53,7 @@ Config with_kept_services(const Config& config) { return with_services(config, k
 
 ServiceRecord services_in_etcd(const Config& config) {
   etcd::Client client(config.etcd, kLoadingPatience);
+  client.check_cluster();
   const std::string key = KeySpace(config).services();
   ServiceRecord record = decode_services(client.run(etcd::Txn().read(key).without_quorum()).find(key));
   record.version = EtcdRevision::kNone;  // Nothing shows yet that this is the fabric's etcd.

@@ -9,7 +9,10 @@ uint64_t AddressCensus::name_of(const Flow& flow, ServiceId service) const {
   return remix(remix(remix(node_.hasher.seed() + service) ^ address.high) ^ address.low);
 }
 
-uint32_t AddressCensus::count(uint64_t name) const {
+uint32_t AddressCensus::count(uint64_t name) {
+  // A new agent must not take every address for a new one, nor stall over millions of holds.
+  constexpr size_t kInAHurry = 1 << 17;
+  if (!has_counted_ && std::exchange(hurried_at_, node_.now()) != node_.now()) count_more(kInAHurry);
   const auto& part = last_[part_of(name)];
   const auto found = part.find(name);
   return found != part.end() ? found->second : 0;
@@ -41,16 +44,20 @@ Time AddressCensus::tick() {
   if (!node_.rules.counts_addresses()) return Time::max();
   if (!pace_.open(node_.now())) return pace_.opens_at();
   if (counted_ == 0 && !laps_.due(node_.now())) return laps_.next();
+  pace_.spend(node_.now(), std::min(table_.records().size() - counted_, kAtOnce));
+  return count_more(kAtOnce) ? laps_.next() : std::max(node_.now(), pace_.opens_at());
+}
+
+bool AddressCensus::count_more(size_t most) {
   const std::span<const Hold> left = table_.records().subspan(counted_);
-  const std::span<const Hold> some = left.first(std::min(left.size(), kAtOnce));
+  const std::span<const Hold> some = left.first(std::min(left.size(), most));
   for (const Hold& hold : some) visit(hold);
-  pace_.spend(node_.now(), some.size());
   counted_ += some.size();
-  if (some.size() < left.size()) return std::max(node_.now(), pace_.opens_at());
+  if (some.size() < left.size()) return false;
   counted_ = 0;
   last_.swap(next_);
   for (auto& part : next_) part.clear();
-  return laps_.next();
+  return has_counted_ = true;
 }
 
 }  // namespace ff

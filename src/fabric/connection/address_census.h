@@ -16,7 +16,7 @@ class AddressCensus {
 
   // A keyed hash of the client's address and the service.
   uint64_t name_of(const Flow& flow, ServiceId service) const;
-  uint32_t count(uint64_t name) const;
+  uint32_t count(uint64_t name);
   // Whether the hold is of a connection that counts.
   bool is_live(const Hold& hold, const Service& service) const;
   // It has just become so.
@@ -30,12 +30,16 @@ class AddressCensus {
 
   static size_t part_of(uint64_t name) { return name >> (64 - kPartBits); }
   void visit(const Hold& hold);
+  // True if that ends the lap.
+  bool count_more(size_t most);
 
   const Node& node_;
   HoldTable& table_;
   Counts last_{1 << kPartBits};
   Counts next_{1 << kPartBits};
   size_t counted_ = 0;  // The records before this one are in `next_`.
+  bool has_counted_ = false;
+  Time hurried_at_{};
   Periodic laps_{1s};
   TokenBucket pace_{1'000'000, 2'000};
 };

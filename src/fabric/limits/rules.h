@@ -15,7 +15,9 @@ namespace ff {
 class Rules {
  public:
   Rules(const Settings& settings, const LiveServices& live)
-      : services_(settings.services), live_(live), checkpoint_{.seed = remix(settings.keys.hash_seed)} {}
+      : services_(settings.services), live_(live), checkpoint_{.seed = remix(settings.keys.hash_seed)} {
+    compile(nullptr, Time{});  // A packet may come before the first tick.
+  }
 
   // `blocks` may be null.
   void follow(const std::shared_ptr<const Blocks>& blocks, Time now) {
