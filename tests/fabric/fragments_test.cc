@@ -54,5 +54,31 @@ TEST(Fragments, OfADeliveredDatagramNeverJoinTheNextWithItsId) {
   }
 }
 
+TEST(Fragments, KeepTheirPlaceInTheFlowInEitherOrderAndAfterALoss) {
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  for (const bool is_reversed : {false, true}) {
+    WiredFabric fabric;
+    fabric.from_player(1, udp_packet(flow));
+    fabric.run_for(200ms);
+    for (uint32_t id = 1; id <= 24; ++id) {
+      std::vector<Owned> pieces;
+      for_each_fragment(udp_packet(flow, 2000), id,
+                        [&](Bytes piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+      if (is_reversed) std::ranges::reverse(pieces);
+      const bool loses_one = id % 2 == 0;
+      if (loses_one) pieces.erase(pieces.begin() + id / 2 % 2);
+      fabric.to_servers.clear();
+      for (const Owned& piece : pieces) {
+        fabric.run_for(2ms);
+        fabric.from_player(1, piece);
+      }
+      fabric.from_player(1, udp_packet(flow));
+      fabric.run_for(200ms);
+      ASSERT_EQ(fabric.to_servers.size(), loses_one ? 1 : 2);
+      EXPECT_TRUE(fabric.to_servers.back().bytes == udp_packet(flow)) << is_reversed << ", id " << id;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff

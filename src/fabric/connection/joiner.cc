@@ -7,6 +7,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kLocalPatience = 30ms;
+constexpr uint32_t kMostWaitsInVain = 4;  // In a row. Fewer may be for lost pieces.
 
 bool is_first(const Packet& piece) { return headers::read_ip(piece.bytes).fragment_offset == 0; }
 
@@ -32,19 +33,22 @@ ShardId Joiner::shard_of(const Packet& piece) const {
   return node_.hasher.key(pieces).shard;
 }
 
-bool& Joiner::is_scattered(const Packet& piece) {
-  return scattered_[node_.hasher.key({{piece.flow.client.address}, {piece.flow.service.address}}).hash];
+Joiner::Habit& Joiner::habit_of(const Packet& piece) {
+  return habits_[node_.hasher.key({{piece.flow.client.address}, {piece.flow.service.address}}).hash];
 }
 
 std::optional<Bytes> Joiner::take(const Packet& piece, Time received) {
-  bool& scattered = is_scattered(piece);
-  scattered = scattered && is_first(piece);
-  const bool stays = is_first(piece) ? !scattered : begun_.unfinished(piece);
-  if (stays) {
-    leaving_.take_out(piece, [&](const Reassembly::Piece& early) {
-      begun_.add(parse_packet(early.packet, Direction::kToServer), node_.now(), early.stamp);
-    });
+  Habit& habit = habit_of(piece);
+  const bool has_begun = begun_.unfinished(piece);
+  const bool is_alone = !has_begun && !leaving_.unfinished(piece);
+  if (!is_first(piece)) {
+    habit.firsts_in_vain = 0;
+    if (is_alone) habit.lacks_first = piece.fragment_id;
+  } else if (habit.lacks_first == piece.fragment_id) {
+    habit.others_in_vain = 0;
   }
+  const uint32_t in_vain = is_first(piece) ? habit.firsts_in_vain : habit.others_in_vain;
+  const bool stays = has_begun || (is_alone && in_vain < kMostWaitsInVain);
   return add(stays ? begun_ : leaving_, piece, node_.clocks.ballot() - (node_.now() - received));
 }
 
@@ -86,7 +90,9 @@ Time Joiner::tick() {
   leaving_.take_out_begun_by(node_.now(), std::bind_front(&Joiner::pass_to_local_home, this));
   begun_.take_out_begun_by(overdue, [this](const Reassembly::Piece& piece) {
     const Packet packet = parse_packet(piece.packet, Direction::kToServer);
-    is_scattered(packet) = is_first(packet);
+    Habit& habit = habit_of(packet);
+    if (is_first(packet)) ++habit.firsts_in_vain;
+    if (!headers::read_ip(packet.bytes).more_fragments) ++habit.others_in_vain;
     pass_to_local_home(piece);
   });
   as_local_home_.take_out_begun_by(overdue, std::bind_front(&Joiner::pass_to_last_home, this));

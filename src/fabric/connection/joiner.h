@@ -31,12 +31,19 @@ class Joiner {
  private:
   static constexpr size_t kPlaceBytes = size_t{8} << 20;
 
+  // How one address's pieces come here. One that has come alone waits, unless several like it have in vain.
+  struct Habit {
+    uint32_t firsts_in_vain;
+    uint32_t others_in_vain;
+    std::optional<uint32_t> lacks_first;  // The id of the last packet whose first piece was not ahead.
+  };
+
   std::optional<Bytes> add(Reassembly& place, const Packet& piece, Ballot received);
   void pass_to_local_home(const Reassembly::Piece& piece);
   void pass_to_last_home(const Reassembly::Piece& piece);
   void send(NodeId home, const Reassembly::Piece& piece);
   ShardId shard_of(const Packet& piece) const;
-  bool& is_scattered(const Packet& piece);
+  Habit& habit_of(const Packet& piece);
 
   Node& node_;
   MeetingPlace joiner_of_;
@@ -45,7 +52,7 @@ class Joiner {
   Reassembly leaving_{kPlaceBytes, kDeadline};
   Reassembly as_local_home_{kPlaceBytes, kDeadline};
   Reassembly as_last_home_{kPlaceBytes, kDeadline};
-  RecentNames<bool> scattered_;  // By address: its last first piece has waited here in vain.
+  RecentNames<Habit> habits_;
   TokenBucket between_sites_{32'000'000, 1'000'000};  // Bytes. It bounds what a flood sends there.
   std::vector<uint8_t> marked_;
 };
