@@ -88,26 +88,13 @@ void Network::cross(const NodeInfo& sender, const Address& to, Bytes datagram) {
   const uint8_t channel = datagram[kChannelOffset];
   Duration delay =
       plan_.delay(from, to.site) + way.delay + way.lag.at(channel) + random.up_to(weather_.jitter);
-  const auto very_late = [&] {
-    const Duration extra = random.any_scale(100ms, weather_.longest_straggle);
-    allow_second_delivery(datagram, extra);
-    return delay + extra;
-  };
+  const auto very_late = [&] { return delay + random.any_scale(100ms, weather_.longest_straggle); };
 
   deliver(sender.wan_address, to, datagram,
           random.chance(weather_.straggle.at(channel)) ? very_late() : delay);
   if (random.chance(weather_.duplicate))
     deliver(sender.wan_address, to, datagram, delay + random.up_to(weather_.jitter));
   if (random.chance(weather_.replay)) deliver(sender.wan_address, to, datagram, very_late());
-}
-
-// A datagram that is held up may have a copy that is not. A relay that has restarted between the two cannot
-// know that. An agent must, unless its memory of a sender that has long been gone is needed for others.
-void Network::allow_second_delivery(Bytes datagram, Duration held_up) {
-  constexpr Duration kSenderForgottenAfter = 5s;
-  for (const std::vector<uint8_t>& packet : packets_to_relay(datagram)) history_.note_brought(packet);
-  if (held_up < kSenderForgottenAfter) return;
-  for (const std::vector<uint8_t>& packet : tunnelled_packets(datagram)) history_.note_brought(packet);
 }
 
 void Network::deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay) {

@@ -22,8 +22,7 @@ class Network {
  public:
   using Receiver = absl::AnyInvocable<void(const Endpoint& from, Buffer)>;
 
-  Network(Timeline& timeline, const Plan& plan, History& history)
-      : timeline_(timeline), plan_(plan), history_(history) {}
+  Network(Timeline& timeline, const Plan& plan) : timeline_(timeline), plan_(plan) {}
 
   // Returns the new machine's addresses.
   NodeInfo attach(SiteId site, Receiver receiver);
@@ -71,12 +70,10 @@ class Network {
 
   bool loses(Bytes datagram, double chance);
   void cross(const NodeInfo& sender, const Address& to, Bytes datagram);
-  void allow_second_delivery(Bytes datagram, Duration held_up);
   void deliver(const Endpoint& from, const Address& to, Bytes datagram, Duration delay);
 
   Timeline& timeline_;
   const Plan& plan_;
-  History& history_;
   Weather weather_;
   size_t datagrams_sent_ = 0;
   Time packet_lost_at_{};

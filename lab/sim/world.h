@@ -22,7 +22,7 @@ struct World {
   Timeline timeline;
   Plan plan;
   History history;
-  Network network{timeline, plan, history};
+  Network network{timeline, plan};
   Etcd etcd{timeline, plan, network};
   IsnChooser isns{plan};
   Outages outages{timeline, network};

@@ -132,6 +132,27 @@ TEST_F(StartupForwarderTest, WhatItHasRelayedIsNotRelayedAgainByItsForwarder) {
   EXPECT_EQ(relayed, 1);
 }
 
+// The network may have held up a copy of what its predecessor has relayed.
+TEST_F(StartupForwarderTest, ItRelaysNoPacketThatWasSentToItsPredecessor) {
+  run_for(300ms);
+  const NodeInfo host = fuzzing::node_info(4);
+  Writer inner;
+  msg::write(inner, msg::Data{HoldId{1}, datagram_});
+  const msg::Relay relay{
+      {host.id, host.site, host.wan_address}, {}, 0, Channel::kTunnel, false, inner.bytes()};
+  const auto first = static_cast<ptrdiff_t>(fabric_.tapped.size());
+  const auto relayed = [&] {
+    run_for(20ms);
+    return std::ranges::count_if(
+        fabric_.tapped | std::views::drop(first),
+        [&](const WiredFabric::Sent& sent) { return !std::ranges::search(sent.bytes, datagram_).empty(); });
+  };
+  receive(seal(fabric_.settings.keys.cluster.front(), 2, 1, relay));
+  EXPECT_EQ(relayed(), 0);
+  fabric_.deliver(3, seal(fabric_.settings.keys.cluster.front(), 2, 3, relay));
+  EXPECT_EQ(relayed(), 1);
+}
+
 TEST_F(StartupForwarderTest, APacketThatIsPassedOnKeepsItsDeadline) {
   run_for(300ms);
   plug_.delay = 100ms;

@@ -27,7 +27,6 @@ bool is_missed(Contact contact) { return contact == Contact::kSuspect || contact
 bool has_been_relayed(const Opened& datagram, NodeId relay) {
   bool has_packets = false;
   msg::read_all(datagram.body, [&]<typename Message>([[maybe_unused]] const Message& message) {
-    if constexpr (std::is_same_v<Message, msg::Relay>) has_packets |= message.channel == Channel::kTunnel;
     has_packets |= msg::kIn<Message, msg::mp_list<msg::Reply, msg::Fragment>>;
   });
   return has_packets && datagram.header.to == relay;

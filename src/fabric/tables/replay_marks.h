@@ -30,12 +30,13 @@ class ReplayMarks {
   }
 
  private:
+  // A sender that has only just gone may still have datagrams on their way, so the oldest gives way.
   Record* give_record(NodeId sender) {
-    const auto record =
-        used_ < records_.size()
-            ? records_.begin() + static_cast<ptrdiff_t>(used_++)
-            : std::ranges::find_if(records_, [&](const Record& old) { return peers_.retired(old.sender); });
-    if (record == records_.end()) return nullptr;
+    const auto worth = [&](const Record& old) { return std::pair(!peers_.retired(old.sender), old.sender); };
+    const bool is_full = used_ == records_.size();
+    const auto record = is_full ? std::ranges::min_element(records_, {}, worth)
+                                : records_.begin() + static_cast<ptrdiff_t>(used_++);
+    if (record == records_.end() || (is_full && !peers_.retired(record->sender))) return nullptr;
     by_sender_.erase(record->sender);
     record->next = {};
     order_stores();

@@ -292,6 +292,8 @@ Peer& Transport::onward_hop(const Peer& last_hop, Peer& to, const msg::Relay& re
 }
 
 void Transport::pass_on(const Letter& letter, const msg::Relay& relay) {
+  // Its predecessor may have relayed a copy, and its replay windows are gone.
+  if (is_startup_forwarder_ && relay.channel == Channel::kTunnel) return;
   Peer* to = relay.channel <= Channel::kLiveness ? learn(relay.to) : nullptr;
   if (to == nullptr) return;
   counters_.add(Counter::kRelayed);
