@@ -18,6 +18,16 @@ TEST(KnownIssueOneKey, AHostCannotResetAnotherHostsPlayer) {
   expect_known_issue("was reset", [&] { EXPECT_TRUE(fabric.to_players.empty()) << "the player was reset"; });
 }
 
+TEST(KnownIssueForgedFlows, DrawNoMoreThanTheirSynsAtAHostsDeath) {
+  constexpr uint16_t kSyns = 1000;
+  WiredFabric fabric;
+  for (uint16_t port = 1; port <= kSyns; ++port, fabric.run_for(1ms))
+    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.seq = 1, .flags = tcp::kSyn}));
+  fabric.frozen = {6};
+  fabric.run_for(10s);
+  expect_known_issue("amplify", [&] { EXPECT_LE(fabric.to_players.size(), kSyns) << "the probes amplify"; });
+}
+
 TEST(KnownIssueForgedFlows, ThatSendTwiceLeaveRoomForPlayers) {
   constexpr uint32_t kMaxFlows = 3000;
   WiredFabric fabric(kMaxFlows);

@@ -97,12 +97,16 @@ def test_a_forwarders_threads_keep_the_order_of_fragmented_datagrams(tmp_path: P
         config = Path(forwarder["config"])
         lab.start(FORWARDER, PROGRAM, "forwarder", "--config", config, "--threads", 4)
 
-        def has_started() -> bool:
+        def is_ready(thread: int) -> bool:
+            host, port = forwarder["admin"].rsplit(":", 1)
             with contextlib.suppress(subprocess.CalledProcessError):
-                return lab.status(forwarder).get("packet_path") == "kernel"
+                status = lab.status({"admin": f"{host}:{int(port) + thread}"})
+                return (
+                    status["announcement"] == "preferred" and status["seats_caught_up"] == status["seats"] > 0
+                )
             return False
 
-        wait_until(has_started, "the threads have started")
+        wait_until(lambda: all(map(is_ready, range(4))), "the threads are ready")
         sizes = [FRAGMENTED, SHORT] * 10
         for family in (socket.AF_INET, socket.AF_INET6):
             with open_flow(lab, family) as (client, server):

@@ -43,7 +43,10 @@ class EndingLog {
     return true;
   }
 
-  bool has(const Flow& flow) const { return newest_.contains(absl::HashOf(flow)); }
+  bool has_told_since(const Flow& flow, Time since) const {
+    const auto place = newest_.find(absl::HashOf(flow));
+    return place != newest_.end() && entries_[place->second - dropped_].last_told_at > since;
+  }
 
   // The oldest first.
   const std::deque<Ending>& entries() const { return entries_; }

@@ -24,8 +24,11 @@ size_t reset_bytes(const Flow& flow) { return headers::ip_bytes(flow.is_v4()) + 
 // A tuple that is gone may be forged, and its owner gets no more packets than were sent in its name. An ICMP
 // error is repeated only if a dead host's votes keep the tuple's next flow from opening.
 void Notifier::send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
-  // An open flow has one end, and its client must hear of that whatever others send.
-  const auto cost = flow.is_tcp() || !resets_.has(flow) ? std::nullopt : std::optional(AnswerBudget::kExtra);
+  // An open flow has one end, and its client must hear of that whatever others send. Its tuple opens
+  // again only after a longer silence than this.
+  const auto cost = flow.is_tcp() || !resets_.has_told_since(flow, now_ - kLinger)
+                        ? std::nullopt
+                        : std::optional(AnswerBudget::kExtra);
   const bool repeated = proof == Proof::kDead || (proof == Proof::kCut && flow.is_tcp());
   send({flow, {.seq = seq, .flags = tcp::kRst}, repeated ? kResetRepeats : 0, false, cost, host});
   if (proof == Proof::kDead && flow.is_tcp()) later_resets_.add(flow, seq, host, now_);
