@@ -1,6 +1,7 @@
 """A UDP flow's datagrams keep their order, though some take the kernel and others the processes."""
 
 import contextlib
+import re
 import socket
 import subprocess
 import time
@@ -94,7 +95,10 @@ def test_a_forwarders_threads_keep_the_order_of_fragmented_datagrams(tmp_path: P
     with one_host_lab(tmp_path) as lab:
         forwarder = lab.info["forwarders"][0]
         lab.do("forwarder_crash", site=0, forwarder=0)
+        # The lab's links between sites know only one port of a forwarder, so the threads go without them.
         config = Path(forwarder["config"])
+        text = re.sub(r"(?m)^wan_address = .*", "", config.read_text())
+        config.write_text(re.sub(r"(?m)^(address = .*):\d+", r"\1:9100", text))
         lab.start(FORWARDER, PROGRAM, "forwarder", "--config", config, "--threads", 4)
 
         def is_ready(thread: int) -> bool:
