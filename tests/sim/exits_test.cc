@@ -117,6 +117,24 @@ TEST_P(AnExit, ThatWasTheLastLeavesNobodyWaiting) {
   EXPECT_EQ(stage.newcomers_refused(), 48);
 }
 
+TEST_P(AnExit, ThatWasTheLastAndItsHostsMonitorLeavesNobodyWaiting) {
+  Clouded stage(GetParam(), SiteSet::only(1));
+  stage.world.findings.collect();
+  for (Process* forwarder : stage.fleet.forwarders_of(1)) forwarder->power_off();
+  stage.run_for(kAnswerDue);
+  for (const Connection& connection : stage.world.history.connections())
+    EXPECT_TRUE(connection.ended) << connection.name();
+  EXPECT_EQ(stage.newcomers_refused(), 48);
+}
+
+TEST_P(AnExit, ThatIsTheLastAndItsHostsMonitorMayPauseForASecond) {
+  Clouded stage(GetParam(), SiteSet::only(1));
+  stage.pause(stage.fleet.forwarders_of(1), kOutageAllowed);
+  stage.run_for(4s);
+  EXPECT_EQ(stage.reset(), 0);
+  stage.expect_all_go_on();
+}
+
 TEST_P(AnExit, MayRestartWithoutEtcdBesideEveryOtherForwarder) {
   CloudedWithoutEtcd stage(GetParam(), SiteSet::all());
   stage.kill_every_forwarder(0ms);
