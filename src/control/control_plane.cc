@@ -9,6 +9,7 @@
 #include "control/claim_book.h"
 #include "control/health_check.h"
 #include "control/kubernetes/pod_claims.h"
+#include "control/registry/block_file.h"
 #include "control/registry/registry.h"
 #include "control/services/local_backends.h"
 #include "fabric/base/timing.h"
@@ -360,6 +361,7 @@ void ControlPlane::update(Agent& agent, Time now) {
     const NodeId id = parts_->registry.view().id;
     parts_->first_claimed = ports_of(ClaimFile(config().agent.state_dir, id).load());
     parts_->background.post([parts = parts_.get(), id] { parts->open_claims(id); });
+    agent.recall_blocks(BlockFile(config().agent.state_dir).load());
   }
   if (parts_->pass_news(agent, now)) {
     std::vector<LocalBackend> backends;

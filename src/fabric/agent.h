@@ -45,6 +45,8 @@ class Agent {
   void end_udp_flows(uint16_t backend, std::span<const uint16_t> sorted_ports);
   // The anycast addresses in etcd's record. Connections end on one that the settings lack too.
   void set_recorded_addresses(const std::vector<IpAddress>& addresses);
+  // Those that an earlier agent had read. They hold until there is a membership.
+  void recall_blocks(const std::shared_ptr<const Blocks>& blocks);
   LiveServices& services();
   // While there is a reason, the host takes no new connections and is not ready.
   void set_fault(std::string_view reason);

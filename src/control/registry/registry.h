@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "control/registry/block_file.h"
 #include "control/registry/identity_file.h"
 #include "control/registry/loss_marker.h"
 #include "control/registry/override_file.h"
@@ -106,7 +107,8 @@ class Registry {
   std::optional<FabricRecord> compared_;  // With the file's services.
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
-  std::optional<Identity> stored_identity_;  // Of the etcd that gave an agent its id.
+  BlockFile block_file_{config_.agent.state_dir};  // An agent's.
+  std::optional<Identity> stored_identity_;        // Of the etcd that gave an agent its id.
   bool has_id_from_a_guess_ = false;
   std::atomic<Clock::time_point> new_at_;
   std::atomic<Revision> heard_ = Revision::kNone;

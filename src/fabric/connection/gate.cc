@@ -2,9 +2,13 @@
 
 namespace ff {
 
-Time Gate::tick(bool fresh_view, bool host_is_sound) {
+void Gate::follow_blocks() const {
   const Membership* membership = node.peers.membership();
-  node.rules.follow(membership != nullptr ? membership->blocks : nullptr, node.now());
+  node.rules.follow(membership != nullptr ? membership->blocks : recalled_blocks, node.now());
+}
+
+Time Gate::tick(bool fresh_view, bool host_is_sound) {
+  follow_blocks();
   view.tick(fresh_view);
   tcp.brake.tick();
   kept_votes.tick(node.now(), view.quorum_in_sight());

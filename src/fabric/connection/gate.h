@@ -19,6 +19,7 @@ struct Gate {
 
   // The kernel passes no packet unless `host_is_sound`.
   Time tick(bool fresh_view, bool host_is_sound);
+  void follow_blocks() const;
   // Answers may be lost or waiting on their way to this agent, so that silence proves nothing.
   void note_overload() {
     tcp.keepalives.note_overload();
@@ -30,6 +31,7 @@ struct Gate {
   Node& node;
   AgentPorts& ports;
   HoldTable& table;
+  std::shared_ptr<const Blocks> recalled_blocks;
   LentHolds lent{node, ports.kernel_holds()};
   KeptVotes kept_votes;
   HostView view{node};

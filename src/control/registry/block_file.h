@@ -1,0 +1,25 @@
+// An agent's copy of the operator's blocks, kept in its state_dir. With it, a blocked network stays blocked
+// when the agent restarts while etcd is out of reach.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "membership/block.h"
+
+namespace ff {
+
+// It is only a copy, so a failure to read or write it is logged and no more.
+class BlockFile {
+ public:
+  explicit BlockFile(const std::filesystem::path& state_dir) : path_(state_dir / "blocks") {}
+
+  std::shared_ptr<const Blocks> load() const;
+  void store(const std::shared_ptr<const Blocks>& blocks);
+
+ private:
+  std::filesystem::path path_;
+  std::shared_ptr<const Blocks> stored_;
+};
+
+}  // namespace ff
