@@ -40,6 +40,7 @@ struct Case : Lookup {
   std::optional<Evidence> evidence;
   std::optional<Evidence> later_evidence;
   std::optional<Attempt> attempt;
+  NodeId own_host = NodeId::kNone;  // If that attempt's datagrams name their server.
   // When `evidence` was first asked about. Each new seating makes the homes be asked again, under a new id.
   uint64_t first_id = UINT64_MAX;
   Time first_asked_at{};
@@ -55,7 +56,7 @@ struct Case : Lookup {
   void serialize(Archive& archive, BacklogBudget& budget) {
     Lookup::serialize(archive);
     backlog.serialize(archive, budget);
-    archive(first_id, first_asked_at, quiet);
+    archive(first_id, first_asked_at, quiet, own_host);
     archive(opened_at, opened_awake_at, stay, probed_at, evidence, later_evidence, attempt, follows_hints,
             waiting, briefed);
   }

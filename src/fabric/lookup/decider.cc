@@ -2,6 +2,7 @@
 
 #include "fabric/base/invariant.h"
 #include "fabric/lookup/counted_resets.h"
+#include "fabric/placement/named_servers.h"
 
 namespace ff {
 namespace {
@@ -28,6 +29,32 @@ Duration oldest_for_round(const Seats& seats, const Case& open_case) {
 bool is_short_of_time(const Node& node, const Case& open_case) {
   if (!open_case.attempt || open_case.has_route()) return false;
   return node.now() - open_case.attempt->since + 3 * open_case.answers_take(node) >= kLatestEndingAfter;
+}
+
+// The datagrams may expire before the host is back. If the only one has left with a failed round, it may have
+// named that round's host.
+void note_own_host(const Node& node, Case& open_case) {
+  if (!node.services.have_ids() || !open_case.attempt || open_case.own_host != NodeId::kNone) return;
+  const std::optional<ServiceId> service = node.services.find(open_case.key.flow);
+  if (!open_case.backlog.empty()) {
+    open_case.own_host = named_host(node, open_case.backlog.front().bytes);
+  } else if (open_case.attempt->failure && service && node.settings.services[*service].id_place.length != 0) {
+    open_case.own_host = open_case.likeliest().host;
+  }
+}
+
+// Only its tuple is new. A refusal would tell it that its server is gone.
+bool has_moved(const Node& node, const Case& open_case) {
+  return open_case.own_host != NodeId::kNone && !open_case.has_route() &&
+         node.peers.alive(open_case.own_host);
+}
+
+// Its time may have run out while its host was away. A host that has long been back is silent on purpose.
+bool has_waited_for_its_host(const Node& node, const Case& open_case) {
+  if (!has_moved(node, open_case)) return false;
+  const Peer* host = node.peers.find(open_case.own_host);
+  return host != nullptr && host->troubled_since != Time{} &&
+         node.clocks.awake() - host->troubled_since < kStalledResetDue;
 }
 
 // A new flow's homes have failed it, and its refusal is due. The verdict that it lacks may come any time.
@@ -62,13 +89,15 @@ void Decider::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return cases_.close(open_case, Counter::kDropNoRoute);
-  if (open_case.observe(node_, seats_) && is_short_of_time(node_, open_case)) {
+  note_own_host(node_, open_case);
+  const bool moved = has_moved(node_, open_case);
+  if (open_case.observe(node_, seats_) && (moved || is_short_of_time(node_, open_case))) {
     // A new flow that has waited out a split can have no answer in time, and is better opened than refused.
-    const bool begins_anew = node_.now() - open_case.attempt->since >= kAnswerDue;
+    const bool begins_anew = moved || node_.now() - open_case.attempt->since >= kAnswerDue;
     if (begins_anew) {
       open_case.backlog.drop_expired(node_, kRefuseFlowAfter);
       if (open_case.backlog.empty()) return cases_.close(open_case, Counter::kDropNoRoute);
-      open_case.attempt = {open_case.backlog.front().received};
+      open_case.attempt = {moved ? node_.now() : open_case.backlog.front().received};
     }
     cases_.go_wide(open_case, /*bars=*/!begins_anew);
   }
@@ -181,7 +210,9 @@ void Decider::end(Case& open_case, Proof proof) {
   const Flow& flow = open_case.key.flow;
   const NodeId host = open_case.likeliest().host;
   if (open_case.attempt && !open_case.has_route()) {
-    node_.notifier.refuse(flow, 0, open_case.attempt->failure.value_or(msg::Refusal::kTimeout));
+    const msg::Refusal why = open_case.attempt->failure.value_or(msg::Refusal::kTimeout);
+    if (why != msg::Refusal::kTimeout || !has_waited_for_its_host(node_, open_case))
+      node_.notifier.refuse(flow, 0, why);
   } else if (open_case.evidence || !flow.is_tcp()) {
     const uint32_t seq = open_case.evidence.value_or(Evidence{}).ack;
     const bool is_dead = proof == Proof::kDead || open_case.candidates(node_) == Candidates::kDead;
