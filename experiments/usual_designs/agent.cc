@@ -5,6 +5,7 @@
 #include "fabric/dispatcher.h"
 #include "fabric/placement/backends.h"
 #include "fabric/placement/claims_read.h"
+#include "fabric/tables/hold.h"
 #include "packet/parse.h"
 
 namespace ff {
@@ -41,9 +42,7 @@ std::optional<NodeId> Agent::table_owner(Bytes /*table*/) { return std::nullopt;
 
 std::array<Bytes, 2> Agent::fixed_parts(const Settings& /*settings*/, Bytes /*table*/) { return {}; }
 
-std::vector<Flow> Agent::udp_flows(const Settings& /*settings*/, Bytes /*table*/, size_t /*most*/) {
-  return {};
-}
+std::span<Hold> Agent::holds_in(const Settings& /*settings*/, MutableBytes /*table*/) { return {}; }
 
 bool Agent::holds_nothing(const Settings& /*settings*/, Bytes /*table*/) { return true; }
 
@@ -63,6 +62,9 @@ void Agent::set_backends(std::vector<LocalBackend> backends) {
 void Agent::set_fault(std::string_view /*reason*/) {}
 void Agent::set_recorded_addresses(const std::vector<IpAddress>& /*addresses*/) {}
 void Agent::on_lost_resets() {}
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+Hold* Agent::find_hold(const Flow& /*flow*/) { return nullptr; }
+
 void Agent::on_vanished_server(const Flow& /*flow*/) {}
 void Agent::on_overload() {}
 

@@ -60,8 +60,8 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
       if (claim.confirmed) ports.ended[claim.claimant.backend].push_back(port.port);
       continue;
     }
-    if (!claim.targets.empty()) ports.targets[port] = claim.targets;
     if (claim.is_dormant) continue;
+    ports.targets[port] = {claim.targets, claim.server, claim.targeted_at};
     ports.all[claim.claimant.backend].push_back(port.port);
   }
   return ports;

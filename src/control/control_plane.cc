@@ -427,8 +427,7 @@ std::optional<NamedTargets> ControlPlane::take_targets() {
 
 void ControlPlane::note_replaced(const ReplacedTarget& target) {
   parts_->background.post([parts = parts_.get(), target] {
-    const auto is_pods = [](const Claimant& one) { return !kubernetes::pod_of_owner(one.owner).empty(); };
-    if (parts->pods) parts->claims->end_claims_at(target, is_pods);
+    if (parts->claims) parts->claims->end_claims_at(target, [](const Claimant&) { return true; });
   });
 }
 

@@ -14,15 +14,24 @@ namespace ff {
 
 // At most one for each address family.
 using Targets = boost::container::static_vector<Endpoint, 2>;
+
+// A claim that is in force.
+struct ClaimedTarget {
+  bool operator==(const ClaimedTarget&) const = default;
+
+  Targets targets;
+  uint64_t server = 0;  // See HeldClaim.
+  std::chrono::steady_clock::time_point targeted_at{};
+};
 // The packet thread copies and compares these at each change, so they lie in one piece.
-using ClaimedTargets = boost::container::flat_map<ServicePort, Targets>;
+using ClaimedTargets = boost::container::flat_map<ServicePort, ClaimedTarget>;
 
 struct NamedTargets {
   std::map<ServiceId, Targets> of_backends;
   ClaimedTargets of_claims;
 };
 
-// Another container answers at this address than did at that time.
+// The container that had this address at that time has gone for good.
 struct ReplacedTarget {
   IpAddress address;
   std::chrono::steady_clock::time_point last_seen;

@@ -25,8 +25,8 @@ class Agent {
 
   // What an agent may touch without asking AgentPorts::reserve_table().
   static std::array<Bytes, 2> fixed_parts(const Settings& settings, Bytes table);
-  // The `most` that were in use last.
-  static std::vector<Flow> udp_flows(const Settings& settings, Bytes table, size_t most);
+  // Its records, the free ones too.
+  static std::span<Hold> holds_in(const Settings& settings, MutableBytes table);
   static bool holds_nothing(const Settings& settings, Bytes table);
 
   // Most of the work of taking up a table, done while the agent that has it still runs.
@@ -52,7 +52,7 @@ class Agent {
   void set_fault(std::string_view reason);
   // Some of the servers' RSTs have been dropped on their way here.
   void on_lost_resets();
-  // The host can no longer reach this TCP connection's server.
+  // The host can no longer reach this connection's server.
   void on_vanished_server(const Flow& flow);
   // Its own queues have dropped packets, or have not been empty for long.
   void on_overload();
@@ -102,6 +102,8 @@ class Agent {
   AgentStatus status() const;
   HostSample sample() const;
   std::optional<uint16_t> backend_of(const Flow& flow) const;
+  // The caller may only name its server.
+  Hold* find_hold(const Flow& flow);
   const EndingLog& resets() const;
   const EndingLog& refusals() const;
 

@@ -56,7 +56,7 @@ bool is_still_up(unsigned index) {
 }  // namespace
 
 HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
-                     const std::vector<Flow>& udp_flows)
+                     std::span<Hold> holds)
     : tun_(tun),
       services_(config.settings.services),
       anycast_(addresses_of(services_)),
@@ -65,8 +65,7 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       programs_({ff_bpf_host, ff_bpf_host_end}, {{"anycast_map", kMostAnycastAddresses}}, inheritance,
                 HoldTables::make_map(1).get()),
       hold_tables_(programs_, inheritance, config.settings.max_flows),
-      targets_(config, programs_, state_),
-      target_watch_(config, programs_),
+      servers_(config, programs_, state_),
       source_rules_(services_, is_successor_, config.agent.state_dir),
       socket_lookups_(attach_socket_lookup(programs_.program("delivering"))),
       test_socket_(checked(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
@@ -76,7 +75,7 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
   programs_.map<uint32_t, int>("jumps_map").put(0, programs_.program("leaving"));
   hold_tables_.add_to_memory(exit_memory_);
   if (is_successor_) return;
-  targets_.resume(udp_flows, target_watch_.saved_flows());
+  servers_.resume(config, holds);
 }
 
 std::string HostHooks::set_services(MachineServices next) {
@@ -167,8 +166,8 @@ std::optional<NetworkFault> HostHooks::restore() {
 
 // Returns a fault, or an empty string.
 std::string HostHooks::restore_targets(const std::map<unsigned, Device>& devices) {
-  targets_.set_devices(devices);
-  unreached_.look(devices, target_watch_.look(targets_, devices));
+  servers_.look(devices);
+  unreached_.look(devices);
   for (const bool v4 : {true, false}) source_rules_.restore(v4);
   const uint32_t marks = forwards(true) || forwards(false) ? netlink_.routed_marks() : 0;
   store_once(state_.routed_marks, marks);

@@ -8,10 +8,10 @@
 #include "control/config/config.h"
 #include "host/first_hooks.h"
 #include "host/hold_tables.h"
+#include "host/host_servers.h"
 #include "host/lost_resets.h"
 #include "host/machine_services.h"
 #include "host/source_rules.h"
-#include "host/target_watch.h"
 #include "host/unreached_flows.h"
 #include "host/way_to_exit.h"
 #include "host/ways_out.h"
@@ -27,9 +27,8 @@ namespace ff {
 
 class HostHooks {
  public:
-  // `udp_flows` are those that the last agent left. Throws if the programs cannot be loaded.
-  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
-            const std::vector<Flow>& udp_flows);
+  // `holds` are those that the last agent left. Throws if the programs cannot be loaded.
+  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance, std::span<Hold> holds);
 
   // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
   std::optional<NetworkFault> restore();
@@ -48,9 +47,7 @@ class HostHooks {
   bool take_no_socket(const Flow& flow) const { return unreached_.take_no_socket(flow); }
   void answer_for(NodeId host) const { programs_.map<uint32_t, NodeId>("echoed_map").put(0, host); }
   LostResets& lost_resets() { return lost_resets_; }
-  PortTargets& targets() { return targets_; }
-  std::vector<Flow> take_lost_connections() { return target_watch_.take_lost_connections(); }
-  std::vector<ReplacedTarget> take_replaced_targets() { return target_watch_.take_replaced(); }
+  HostServers& servers() { return servers_; }
 
   static void remove(const Config& config);
 
@@ -76,8 +73,7 @@ class HostHooks {
   HoldTables hold_tables_;
   bpf::HostState& state_ = programs_.share<bpf::HostState>("state_map").front();
   const bool is_successor_ = hold_tables_.is_inherited();
-  PortTargets targets_;
-  TargetWatch target_watch_;
+  HostServers servers_;
   SourceRules source_rules_;
   Netlink netlink_;
   Netlink packet_threads_netlink_;

@@ -1,192 +1,199 @@
 #include "host/target_watch.h"
 
 #include "fabric/base/timing.h"
+#include "host/usual_route.h"
 
 namespace ff {
 namespace {
 
 constexpr Duration kBetweenCalls = 400ms;
-constexpr Duration kCallAnsweredWithin = 150ms;
+constexpr Duration kBetweenUnansweredCalls = 150ms;
 constexpr Duration kTargetSilentFor = kOutageAllowed + 200ms;
 constexpr uint32_t kFewestUnansweredCalls = 4;  // The agent itself may have been paused.
-constexpr Duration kBetweenListsOfKept = 10s;
-// The host's NAT may be about to lead a new flow's datagram to the port's next server.
-constexpr uint32_t kStrandedForMs = 100;
-constexpr auto kStrandedLifeMs = static_cast<uint32_t>(kLinger / 1ms);
-
-bool is_in_use(uint32_t used_at_s) { return bpf::coarse_s() <= used_at_s + (kUdpIdle + kMargin) / 1s; }
+// A container that has lost one of its addresses may go on sending from another.
+constexpr Duration kSlowestAnswer = 30s;
 
 }  // namespace
 
-TargetWatch::TargetWatch(const Config& config, const BpfObject& programs)
-    : port_targets_(programs.map<bpf::PortKey, bpf::PortTarget>("port_targets_map")),
-      flow_targets_(programs.map<bpf::FlowKey, bpf::FlowTarget>("flow_targets_map")),
-      questions_(programs.map<bpf::FlowKey, bpf::Question>("questions_map")),
-      doubted_(programs.map<IpAddress, bool>("vanished_map")),
-      stranded_(programs.map<bpf::FlowKey, bpf::Stranded>("stranded_map")),
-      file_(config.agent.state_dir / "flow-targets") {}
+void TargetWatch::start(const Addresses& addresses) {
+  for (const Station& station : file_.read()) {
+    if (!addresses.contains(station.address)) continue;
+    Server& server = servers_[station.address] = {
+        .station = station, .answered_at = clock_now(), .seen_at = std::chrono::steady_clock::now()};
+    if (station.link != 0 && !netlink_.find_guest_link(station.link)) note_gone(server);
+  }
+  is_started_ = true;
+}
 
-std::vector<Flow> TargetWatch::look(const PortTargets& ports, const std::map<unsigned, Device>& devices) {
-  const Time now = clock_now();
-  list_servers(ports, now);
-  if (servers_.empty()) return find_stranded();
+void TargetWatch::watch(Addresses addresses) {
+  const std::scoped_lock lock(mutex_);
+  wanted_ = std::move(addresses);
+  is_in_hurry_ = true;
+}
+
+void TargetWatch::expect(const IpAddress& address) {
+  const std::scoped_lock lock(mutex_);
+  expected_.insert(address);
+  is_in_hurry_ = true;
+}
+
+std::vector<TargetNews> TargetWatch::take_news() {
+  if (!has_news_) return {};
+  const std::scoped_lock lock(mutex_);
+  has_news_ = false;
+  return std::exchange(news_, {});
+}
+
+void TargetWatch::note_ends_taken() {
+  const std::scoped_lock lock(mutex_);
+  if (news_.empty()) has_open_ends_ = false;
+}
+
+void TargetWatch::look(const std::map<unsigned, Device>& devices) {
+  if (!is_started_) return;
+  take_wishes();
+  if (servers_.empty()) return save();
   if (!calls_) calls_.emplace();
+  const Time now = clock_now();
   calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));
   for (auto& [address, server] : servers_) {
-    const bool is_urgent = server.unanswered > 0 && !server.has_vanished;
-    if (now - server.asked_at < (is_urgent ? kCallAnsweredWithin : kBetweenCalls)) continue;
-    if (is_urgent) judge(address, server);
-    ask(address, server, devices, now);
+    const unsigned link = server.station.link;
+    if (link != 0 && !devices.contains(link) && !netlink_.find_guest_link(link)) note_gone(server);
+    if (now - server.asked_at < (server.unanswered > 0 ? kBetweenUnansweredCalls : kBetweenCalls)) continue;
+    if (server.unanswered > 0) judge(server, now);
+    ask(server, devices, now);
   }
-  if (std::exchange(has_new_loss_, false)) find_lost_connections();
-  return find_stranded();
+  calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));  // A container answers at once.
+  asked_since_ = now - kBetweenUnansweredCalls;
+  save();
 }
 
-void TargetWatch::on_answer(const IpAddress& address, const HardwareAddress& hardware_address) {
-  const auto found = servers_.find(address);
-  if (found == servers_.end()) return;
-  Server& server = found->second;
-  const auto now = std::chrono::steady_clock::now();
-  // With no silence between them, a second answer may be a proxy's.
-  const bool is_replaced = server.hardware_address.value_or(hardware_address) != hardware_address &&
-                           (server.is_doubted || now - server.answered_at > kTargetSilentFor);
-  // A doubt then lasts until the next answer, by when the claims of the earlier container have ended.
-  if (is_replaced) {
-    const std::scoped_lock lock(mutex_);
-    replaced_.push_back({address, server.answered_at});
-    has_replaced_ = true;
-  } else if (server.is_doubted || !server.hardware_address) {  // A predecessor may have doubted it.
-    doubted_.erase(address);
-  }
-  server = {.device = server.device,
-            .hardware_address = hardware_address,
-            .asked_at = server.asked_at,
-            .answered_at = now,
-            .is_doubted = is_replaced && server.is_doubted};
-}
-
-std::vector<ReplacedTarget> TargetWatch::take_replaced() {
-  if (!has_replaced_) return {};
+void TargetWatch::take_wishes() {
   const std::scoped_lock lock(mutex_);
-  has_replaced_ = false;
-  return std::exchange(replaced_, {});
+  if (const std::optional<Addresses> wanted = std::exchange(wanted_, std::nullopt)) {
+    is_saved_ &= absl::erase_if(servers_, [&](const auto& one) { return !wanted->contains(one.first); }) == 0;
+    for (const IpAddress& address : *wanted) servers_.try_emplace(address, Server{{address}});
+  }
+  for (const IpAddress& address : std::exchange(expected_, {})) {
+    const auto found = servers_.find(address);
+    if (found == servers_.end()) continue;
+    Server& server = found->second;
+    if (std::exchange(server.told, std::nullopt) == TargetNews::Kind::kSilent) server.unanswered = 0;
+    if (server.unanswered == 0) server.asked_at = {};
+  }
 }
 
-// A successor sees no change until it has taken over, and so writes nothing before that.
-void TargetWatch::list_servers(const PortTargets& ports, Time now) {
-  const uint64_t changes = ports.changes();
-  const bool lists_kept = changes > std::max<uint64_t>(changes_seen_, 1) ||
-                          (changes != 0 && !kept_.empty() && now - kept_listed_at_ > kBetweenListsOfKept);
-  if (std::exchange(changes_seen_, changes) == changes && !lists_kept) return;
-  absl::flat_hash_map<bpf::PortKey, bpf::Target> usual;
-  for (const auto& [port, known] : port_targets_.all()) usual[port] = known.target;
-  if (lists_kept) {
-    kept_listed_at_ = now;
-    list_kept(usual);
+void TargetWatch::on_answer(const NeighbourAnswer& answer) {
+  const auto found = servers_.find(answer.address);
+  if (found == servers_.end() || found->second.station.device != answer.device) return;
+  Server& server = found->second;
+  Station& station = server.station;
+  if (answer.hardware_address) {
+    const unsigned link = find_link(station, *answer.hardware_address);
+    if (station.is_known && *answer.hardware_address != station.hardware_address) {
+      // A proxy may answer too. So the first one must have missed a question, and a container yields only to
+      // another.
+      server.has_rival = true;
+      if (server.unanswered < 2 || (station.link != 0 && link == 0)) return;
+      note_gone(server);
+    } else if (station.link != 0 && link != 0 && link != station.link) {
+      note_gone(server);  // Docker has made the hardware address from the IP address.
+    }
+    if (!station.is_known || (station.link == 0 && link != 0)) {
+      station = {answer.address, answer.device, link, *answer.hardware_address, true, true};
+      is_saved_ = false;
+    }
+  } else if (server.has_rival || !station.is_known) {
+    return;
   }
-  absl::flat_hash_map<IpAddress, Server> before = std::exchange(servers_, {});
-  const auto add = [&](const bpf::Target& target) {
-    if (target.origin == bpf::Origin::kNone || target.is_local) return;
-    const auto known = before.extract(target.server.address);
-    servers_.try_emplace(target.server.address, known.empty() ? Server{} : known.mapped());
-  };
-  for (const auto& [port, target] : usual) add(target);
-  for (const KeptFlow& flow : kept_) add(flow.target);
-  for (const auto& [address, server] : before) doubted_.erase(address);
+  server.has_rival = false;
+  server.unanswered = 0;
+  server.answered_at = clock_now();
+  server.seen_at = std::chrono::steady_clock::now() - (server.answered_at - server.asked_at);
+  tell(server, TargetNews::Kind::kAnswers);
 }
 
-void TargetWatch::list_kept(const absl::flat_hash_map<bpf::PortKey, bpf::Target>& usual) {
-  std::vector<KeptFlow> kept;
-  const auto add_if_other = [&](const bpf::FlowKey& flow, const bpf::Target& target, uint32_t used_at_s) {
-    const auto port = usual.find({flow.end, flow.is_tcp});
-    if (port != usual.end() && port->second != target && is_in_use(used_at_s)) kept.push_back({flow, target});
-  };
-  // The UDP flows that had begun at the host's own server have no other record.
-  for (const auto& [peer, question] : questions_.all()) {
-    if (peer.is_tcp == 0 && !question.is_translated && peer.end.address == IpAddress{})
-      add_if_other({peer.client, question.asked}, {}, question.used_at_s);
-  }
-  for (const auto& [flow, known] : flow_targets_.all()) add_if_other(flow, known.target, known.used_at_s);
-  if (!kept.empty() || !kept_.empty()) file_.replace(kept);
-  kept_ = std::move(kept);
+// The host may itself be a guest, whose uplink leads to many.
+unsigned TargetWatch::find_link(const Station& station, const HardwareAddress& hardware_address) {
+  const unsigned port = netlink_.find_bridge_port(station.device, hardware_address);
+  const unsigned link = port != 0 ? port : station.device;
+  if (link == station.link) return link;
+  if (!netlink_.find_guest_link(link)) return 0;
+  const std::optional<UsualRoute> usual = find_usual_route(netlink_, station.address.is_v4());
+  return usual && usual->devices().contains(link) ? 0 : link;
 }
 
 // One that has never answered may be unable to, so its silence counts only if Linux cannot find it either.
-void TargetWatch::judge(const IpAddress& address, Server& server) {
-  if (!server.hardware_address) {
-    const Neighbour state = netlink_.find_neighbour(server.device, address);
-    if (state != Neighbour::kSought && state != Neighbour::kFailed) return void(server.unanswered = 0);
+void TargetWatch::judge(Server& server, Time now) {
+  const Station& station = server.station;
+  if (!station.has_answered) {
+    const Neighbour state = netlink_.find_neighbour(station.device, station.address);
+    const bool is_shunned = server.told == TargetNews::Kind::kSilent;
+    if (is_shunned) netlink_.seek_neighbour(station.device, station.address);
+    if (state == Neighbour::kKnown || state == Neighbour::kProbed ||
+        (state == Neighbour::kUnknown && !is_shunned)) {
+      server.unanswered = 0;
+      return tell(server, TargetNews::Kind::kAnswers);
+    }
   }
-  if (!std::exchange(server.is_doubted, true)) doubted_.try_put(address, true);
-  server.has_vanished = server.unanswered >= kFewestUnansweredCalls &&
-                        server.asked_at - server.silent_since >= kTargetSilentFor;
-  has_new_loss_ |= server.has_vanished;
+  if (still_sends(server) && now - server.answered_at < kSlowestAnswer) server.silent_since = server.asked_at;
+  if (server.unanswered >= kFewestUnansweredCalls &&
+      server.asked_at - server.silent_since >= kTargetSilentFor)
+    tell(server, TargetNews::Kind::kSilent);
+}
+
+// Its answers may be waiting behind its other packets, in the queue of a limit on its bandwidth.
+bool TargetWatch::still_sends(Server& server) {
+  const Station& station = server.station;
+  const std::optional<GuestLink> link =
+      station.link != 0 ? netlink_.find_guest_link(station.link) : std::nullopt;
+  if (!link || (station.link != station.device && link->bridge != station.device)) return false;
+  return std::exchange(server.received, link->received) != link->received && server.unanswered > 1;
 }
 
 // One whose route has gone with it is still asked on its last link. One behind a gateway cannot be asked.
-void TargetWatch::ask(const IpAddress& address, Server& server, const std::map<unsigned, Device>& devices,
-                      Time now) {
+void TargetWatch::ask(Server& server, const std::map<unsigned, Device>& devices, Time now) {
+  Station& station = server.station;
   server.asked_at = now;
-  if (server.device == 0 || server.unanswered > 0) {
-    const std::optional<FoundRoute> route = netlink_.find_route(address);
+  if (station.device == 0 || server.unanswered > 0 || !station.is_known) {
+    const std::optional<FoundRoute> route = netlink_.find_route(station.address);
     const auto device = route && !route->taken.gateway ? devices.find(route->taken.device) : devices.end();
     if (device != devices.end() && device->second.has_arp && !device->second.is_loopback)
-      server.device = device->first;
-    if (server.device == 0) return;
+      station.device = device->first;
+    if (station.device == 0) return;
   }
-  if (const auto device = devices.find(server.device); device != devices.end()) {
-    // A container that has come back may have another hardware address.
-    calls_->call(address, server.unanswered == 0 ? server.hardware_address : std::nullopt, server.device,
-                 device->second);
+  if (const auto device = devices.find(station.device); device != devices.end()) {
+    const bool asks_all = !station.is_known || server.unanswered > 0 || server.has_rival;
+    calls_->call(station.address, asks_all ? std::nullopt : std::optional(station.hardware_address),
+                 station.device, device->second);
   }
   if (server.unanswered++ == 0) server.silent_since = now;
 }
 
-bool TargetWatch::has_vanished(const bpf::Target& target) const {
-  const auto server = servers_.find(target.server.address);
-  return server != servers_.end() && server->second.has_vanished;
+// Linux would send the next container's packets to this one's hardware address.
+void TargetWatch::note_gone(Server& server) {
+  Station& station = server.station;
+  tell(server, TargetNews::Kind::kGone);
+  station = {.address = station.address, .device = station.device, .has_answered = true};
+  is_saved_ = false;
+  netlink_.forget_neighbour(station.device, station.address);
 }
 
-void TargetWatch::find_lost_connections() {
-  std::vector<Flow> lost;
-  for (const auto& [flow, known] : flow_targets_.all()) {
-    if (flow.is_tcp != 0 && is_in_use(known.used_at_s) && has_vanished(known.target))
-      lost.push_back(flow_of(flow));
-  }
+void TargetWatch::tell(Server& server, TargetNews::Kind kind) {
+  if (std::exchange(server.told, kind) == kind) return;
   const std::scoped_lock lock(mutex_);
-  lost_.insert(lost_.end(), lost.begin(), lost.end());
-  has_lost_ = true;
+  news_.push_back({kind, server.station.address, server.seen_at});
+  has_news_ = true;
+  if (kind == TargetNews::Kind::kGone) has_open_ends_ = true;
 }
 
-std::vector<Flow> TargetWatch::take_lost_connections() {
-  if (!has_lost_) return {};
-  const std::scoped_lock lock(mutex_);
-  has_lost_ = false;
-  return std::exchange(lost_, {});
-}
-
-std::vector<Flow> TargetWatch::find_stranded() {
-  const auto now_ms = static_cast<uint32_t>(bpf::coarse_ms());
-  const absl::flat_hash_map<Flow, uint32_t> earlier = std::exchange(told_, {});
-  std::vector<Flow> stranded;
-  for (const auto& [key, times] : stranded_.entries(bpf::kMostDroppedFlows)) {
-    const std::optional<bpf::FlowTarget> own = flow_targets_.find(key);
-    const bpf::Target target =
-        own ? own->target : port_targets_.find({key.end}).value_or(bpf::PortTarget{}).target;
-    const auto age = [&](uint32_t at_ms) { return static_cast<int32_t>(now_ms - at_ms); };
-    const bool is_displaced = own && own->is_displaced != 0;
-    if (!(is_displaced || doubted_.find(target.server.address)) ||
-        std::cmp_greater(age(times.last_at_ms), kStrandedLifeMs)) {
-      stranded_.erase(key);
-    } else if (is_displaced ||
-               (has_vanished(target) && std::cmp_greater_equal(age(times.first_at_ms), kStrandedForMs))) {
-      const Flow flow = flow_of(key);
-      told_[flow] = times.last_at_ms;
-      const auto told = earlier.find(flow);
-      if (told == earlier.end() || told->second != times.last_at_ms) stranded.push_back(flow);
-    }
+void TargetWatch::save() {
+  if (has_open_ends_ || (std::exchange(is_saved_, true) && file_.is_whole())) return;
+  std::vector<Station> stations;
+  for (const auto& [address, server] : servers_) {
+    if (server.station.has_answered) stations.push_back(server.station);
   }
-  return stranded;
+  file_.replace(stations);
 }
 
 }  // namespace ff

@@ -1,69 +1,99 @@
-// A container that is stopped, or loses its link, tells nobody, and Linux goes on sending to it for up to a
-// minute. So each target is asked twice a second whether it is there, and the players of one that is not are
-// told. This also saves the flows that keep an earlier target of their port's, for the next agent.
+// A container that is stopped, or loses its link, tells nobody. Linux goes on sending to it for up to a
+// minute, and the next container may get its address. So each target is asked twice a second whether it is
+// there, and is known again by its hardware address and by the host's end of its link.
 #pragma once
 
-#include "host/port_targets.h"
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <mutex>
+
 #include "io/clock.h"
 #include "io/neighbour_calls.h"
 #include "io/netlink.h"
+#include "state/record_file.h"
 
 namespace ff {
 
+struct TargetNews {
+  enum class Kind : uint8_t { kAnswers, kSilent, kGone };
+
+  Kind kind;
+  IpAddress address;
+  std::chrono::steady_clock::time_point last_seen;
+};
+
 class TargetWatch {
  public:
-  TargetWatch(const Config& config, const BpfObject& programs);
+  using Addresses = absl::flat_hash_set<IpAddress>;
 
-  std::vector<KeptFlow> saved_flows() const { return file_.read(); }
+  explicit TargetWatch(const std::filesystem::path& state_dir) : file_(state_dir / "target-stations") {}
 
-  // For the thread that watches the network. Returns the UDP flows that have sent to a vanished target since
-  // the last look.
-  std::vector<Flow> look(const PortTargets& ports, const std::map<unsigned, Device>& devices);
+  // For the thread that watches the network.
+  void look(const std::map<unsigned, Device>& devices);
 
-  // For the packet thread: the TCP connections whose target has just vanished.
-  std::vector<Flow> take_lost_connections();
-  std::vector<ReplacedTarget> take_replaced();
+  // The others are for the packet thread. Before this one nothing is watched, and after it the news has the
+  // containers that went while no agent ran.
+  void start(const Addresses& addresses);
+  void watch(Addresses addresses);
+  // A claim vouches for it, so its silence so far does not count.
+  void expect(const IpAddress& address);
+  // True once after either has given look() something to do.
+  bool take_hurry() { return std::exchange(is_in_hurry_, false); }
+  std::vector<TargetNews> take_news();
+  // Every target has been asked since then, and the news has the answers that came at once.
+  Time asked_since() const { return asked_since_; }
+  // Nothing leads any more to the containers that the news has called gone, so the file may forget them.
+  void note_ends_taken();
 
  private:
+  // Who has an address. It is saved for the next agent.
+  struct Station {
+    IpAddress address;
+    uint32_t device = 0;  // On whose link it is, if it is on one.
+    uint32_t link = 0;    // See GuestLink. It may have none.
+    HardwareAddress hardware_address{};
+    bool is_known = false;      // Those two are.
+    bool has_answered = false;  // So has some container at this address.
+  };
   struct Server {
-    unsigned device = 0;                              // On whose link it is, if it is on one.
-    std::optional<HardwareAddress> hardware_address;  // Once it has answered.
+    Station station;
     Time asked_at{};
-    Time silent_since{};  // The first of the questions that it has not answered.
-    std::chrono::steady_clock::time_point answered_at{};
+    Time answered_at{};
+    Time silent_since{};
+    std::chrono::steady_clock::time_point seen_at{};
+    uint64_t received = 0;  // By its link.
     uint32_t unanswered = 0;
-    bool is_doubted = false;
-    bool has_vanished = false;
+    bool has_rival = false;
+    std::optional<TargetNews::Kind> told{};
   };
 
-  void list_servers(const PortTargets& ports, Time now);
-  void list_kept(const absl::flat_hash_map<bpf::PortKey, bpf::Target>& usual);
-  void on_answer(const IpAddress& address, const HardwareAddress& hardware_address);
-  void judge(const IpAddress& address, Server& server);
-  void ask(const IpAddress& address, Server& server, const std::map<unsigned, Device>& devices, Time now);
-  bool has_vanished(const bpf::Target& target) const;
-  void find_lost_connections();
-  std::vector<Flow> find_stranded();
+  void take_wishes();
+  void on_answer(const NeighbourAnswer& answer);
+  unsigned find_link(const Station& station, const HardwareAddress& hardware_address);
+  void judge(Server& server, Time now);
+  bool still_sends(Server& server);
+  void ask(Server& server, const std::map<unsigned, Device>& devices, Time now);
+  void note_gone(Server& server);
+  void tell(Server& server, TargetNews::Kind kind);
+  void save();
 
-  BpfMap<bpf::PortKey, bpf::PortTarget> port_targets_;
-  BpfMap<bpf::FlowKey, bpf::FlowTarget> flow_targets_;
-  BpfMap<bpf::FlowKey, bpf::Question> questions_;
-  BpfMap<IpAddress, bool> doubted_;
-  BpfMap<bpf::FlowKey, bpf::Stranded> stranded_;
-  RecordFile<KeptFlow> file_;
+  RecordFile<Station> file_;
   Netlink netlink_;
   std::optional<NeighbourCalls> calls_;
-  uint64_t changes_seen_ = 0;
-  std::vector<KeptFlow> kept_ = file_.read();
-  Time kept_listed_at_ = clock_now();  // A starting agent's players do not wait for the disk.
   absl::flat_hash_map<IpAddress, Server> servers_;
-  bool has_new_loss_ = false;
-  absl::flat_hash_map<Flow, uint32_t> told_;  // The time of its last datagram then.
+  bool is_saved_ = true;
+  bool is_in_hurry_ = false;
+  std::atomic<bool> is_started_ = false;
+
   std::mutex mutex_;
-  std::vector<Flow> lost_;
-  std::atomic<bool> has_lost_ = false;
-  std::vector<ReplacedTarget> replaced_;
-  std::atomic<bool> has_replaced_ = false;
+  std::optional<Addresses> wanted_;
+  Addresses expected_;
+  std::vector<TargetNews> news_;
+  std::atomic<Time> asked_since_{};
+  std::atomic<bool> has_news_ = false;
+  std::atomic<bool> has_open_ends_ = false;
 };
 
 }  // namespace ff

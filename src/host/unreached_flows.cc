@@ -78,8 +78,9 @@ void UnreachedFlows::trace_queues() {
   traces_.push_back(attach_tracepoint("netif_receive_skb", tracers_->program("resuming")));
 }
 
-void UnreachedFlows::look(const std::map<unsigned, Device>& devices, std::vector<Flow> found) {
+void UnreachedFlows::look(const std::map<unsigned, Device>& devices) {
   trace(devices);
+  std::vector<Flow> found;
   const uint32_t now = milliseconds_now();
   absl::flat_hash_map<Flow, uint32_t> told;
   for (const auto& [watched, drops] : dropped_.entries(bpf::kMostDroppedFlows)) {

@@ -18,8 +18,7 @@ class UnreachedFlows {
   // `programs` are those of kernel/host.cc.
   explicit UnreachedFlows(const BpfObject& programs);
 
-  // `found` are those that are known to be lost in another way.
-  void look(const std::map<unsigned, Device>& devices, std::vector<Flow> found);
+  void look(const std::map<unsigned, Device>& devices);
   // For another thread: those that the last look found. Each comes again only if its player has sent again.
   std::vector<Flow> take();
   // For that thread too: see AgentPorts.

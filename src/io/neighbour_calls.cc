@@ -20,6 +20,23 @@ struct Solicitation {
   HardwareAddress sender;
 };
 
+struct Advertisement {
+  nd_neighbor_advert message;
+  nd_opt_hdr option;
+  HardwareAddress sender;
+};
+
+// The device that it came by, or 0 if it has passed a router, and so may be anybody's.
+unsigned link_of(msghdr& message) {
+  in6_pktinfo arrival{};
+  int hops = 0;
+  for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
+    if (note->cmsg_type == IPV6_PKTINFO) std::memcpy(&arrival, CMSG_DATA(note), sizeof(arrival));
+    if (note->cmsg_type == IPV6_HOPLIMIT) std::memcpy(&hops, CMSG_DATA(note), sizeof(hops));
+  }
+  return hops == 255 ? arrival.ipi6_ifindex : 0;
+}
+
 }  // namespace
 
 // A host without IPv6 has no second socket, and no target that would need one.
@@ -33,6 +50,8 @@ NeighbourCalls::NeighbourCalls()
   setsockopt(discovery_.get(), IPPROTO_ICMPV6, ICMP6_FILTER, &filter, sizeof(filter));
   for (const int hops : {IPV6_UNICAST_HOPS, IPV6_MULTICAST_HOPS})
     set_socket_option(discovery_.get(), IPPROTO_IPV6, hops, 255);
+  for (const int note : {IPV6_RECVPKTINFO, IPV6_RECVHOPLIMIT})
+    set_socket_option(discovery_.get(), IPPROTO_IPV6, note, 1);
   set_socket_option(discovery_.get(), IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
   for (const Descriptor* one : {&arp_, &discovery_}) {
     for (const int buffer : {SO_RCVBUFFORCE, SO_SNDBUFFORCE})
@@ -67,18 +86,29 @@ void NeighbourCalls::call(const IpAddress& address, const std::optional<Hardware
          sizeof(to));
 }
 
-// An IPv6 answer needs no hardware address, since Linux finds that for the next question.
-void NeighbourCalls::read_answers(
-    absl::FunctionRef<void(const IpAddress&, const HardwareAddress&)> on_answer) const {
-  ether_arp arp{};
-  for (size_t count = 0; count < kMostAnswers && recv(arp_.get(), &arp, sizeof(arp), 0) >= 0; ++count) {
+void NeighbourCalls::read_answers(absl::FunctionRef<void(const NeighbourAnswer&)> on_answer) const {
+  for (size_t count = 0; count < kMostAnswers; ++count) {
+    ether_arp arp{};
+    sockaddr_ll from{};
+    socklen_t size = sizeof(from);
+    if (recvfrom(arp_.get(), &arp, sizeof(arp), 0, reinterpret_cast<sockaddr*>(&from), &size) < 0) break;
     if (arp.arp_op == htons(ARPOP_REPLY))
-      on_answer(IpAddress::v4(load_be<uint32_t>(arp.arp_spa)), std::to_array(arp.arp_sha));
+      on_answer({IpAddress::v4(load_be<uint32_t>(arp.arp_spa)), static_cast<unsigned>(from.sll_ifindex),
+                 std::to_array(arp.arp_sha)});
   }
-  nd_neighbor_advert advert{};
-  for (size_t count = 0; count < kMostAnswers && recv(discovery_.get(), &advert, sizeof(advert), 0) >= 0;
-       ++count)
-    on_answer({std::to_array(advert.nd_na_target.s6_addr)}, {});
+  for (size_t count = 0; count < kMostAnswers; ++count) {
+    Advertisement advert{};
+    iovec data{&advert, sizeof(advert)};
+    alignas(cmsghdr) std::array<uint8_t, 128> notes{};
+    msghdr message{
+        .msg_iov = &data, .msg_iovlen = 1, .msg_control = notes.data(), .msg_controllen = notes.size()};
+    if (recvmsg(discovery_.get(), &message, 0) < 0) break;
+    const bool has_sender = advert.option.nd_opt_type == ND_OPT_TARGET_LINKADDR;
+    if (const unsigned device = link_of(message))
+      on_answer({{std::to_array(advert.message.nd_na_target.s6_addr)},
+                 device,
+                 has_sender ? std::optional(advert.sender) : std::nullopt});
+  }
 }
 
 }  // namespace ff

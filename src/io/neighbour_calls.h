@@ -14,6 +14,12 @@ namespace ff {
 
 using HardwareAddress = std::array<uint8_t, 6>;
 
+struct NeighbourAnswer {
+  IpAddress address;
+  unsigned device = 0;
+  std::optional<HardwareAddress> hardware_address;  // In IPv6, only if all on the link were asked.
+};
+
 class NeighbourCalls {
  public:
   NeighbourCalls();
@@ -22,7 +28,7 @@ class NeighbourCalls {
   void call(const IpAddress& address, const std::optional<HardwareAddress>& at, unsigned index,
             const Device& device) const;
   // Also for the answers to other questions than ours.
-  void read_answers(absl::FunctionRef<void(const IpAddress&, const HardwareAddress&)> on_answer) const;
+  void read_answers(absl::FunctionRef<void(const NeighbourAnswer&)> on_answer) const;
 
  private:
   Descriptor arp_;

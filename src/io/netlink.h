@@ -63,6 +63,12 @@ struct UdpRule {
 // Linux goes on sending to a neighbour that it probes, and sends nothing to one that it seeks.
 enum class Neighbour : uint8_t { kKnown, kUnknown, kProbed, kSought, kFailed };
 
+// The host's end of a link whose other end is a container's or a virtual machine's.
+struct GuestLink {
+  unsigned bridge = 0;
+  uint64_t received = 0;  // Packets, counted ahead of any filter or queue.
+};
+
 struct TcFilter {
   uint16_t priority = 0;
   uint32_t handle = 0;
@@ -91,6 +97,11 @@ class Netlink {
   void seek_neighbour(unsigned device, const IpAddress& address);
   // The kernel asks a known neighbour again, unless an answer or TCP has confirmed it within `lately`.
   void probe_neighbour(unsigned device, const IpAddress& address, Duration lately);
+  // Unless the entry is permanent.
+  void forget_neighbour(unsigned device, const IpAddress& address);
+  // 0 unless the device is a bridge that has heard this hardware address.
+  unsigned find_bridge_port(unsigned device, const std::array<uint8_t, 6>& hardware_address);
+  std::optional<GuestLink> find_guest_link(unsigned device);
   // Those that IP packets meet, in their order.
   std::vector<TcFilter> list_egress_filters(unsigned device);
   // The bits that any policy rule looks for in a mark.

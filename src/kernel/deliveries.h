@@ -8,31 +8,59 @@
 
 namespace ff::bpf {
 
+// For a player's TCP segment that the host forwards as it came. Its NAT may have forgotten a connection of
+// its own server's, and have a rule for that port by now. The agent then has the connection pass untracked.
+[[gnu::noinline]] static inline bool has_left_own_server(__sk_buff* skb, Hand& hand,
+                                                         const WatchedPacket& watch) {
+  const FlowKey& flow = watch.flow;
+  if (watch.kind != Watch::kAsIs || flow.is_tcp == 0) return false;
+  hand.flow = flow;
+  const int found = socket_state(skb, hand, flow.end);
+  if (found == kNoSocket || found == BPF_TCP_LISTEN) return false;
+  hand.target = {.server = flow.end};
+  if (add_targeted_port(flow)) tell_agent(flow, hand.target, true);
+  return true;
+}
+
+// For a player's packet that the host's NAT has also given another source. False if it must be dropped.
+[[gnu::always_inline]] inline bool delivering_hidden(__sk_buff* skb, const FlowKey& flow,
+                                                     const Target& target) {
+  skb->tc_index = kSeen;
+  return !is_displaced(flow, target, 0) && learn(flow, target, 0);
+}
+
 // For a packet that the host forwards, which its NAT may have led here. False if it must be dropped. Its
 // ticket lasts while it waits for a neighbour's address, but another filter may have overwritten that.
 [[gnu::noinline]] static inline bool delivering_away(__sk_buff* skb, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   const WatchedPacket* watch = watched.find(0);
   if (watch == nullptr || (skb->ingress_ifindex == 0 && !has_targets()) || is_anycast(hand.sender) ||
-      !hand.has_ends || packet.is_error || (packet.is_tcp() && !is_syn(packet)) ||
-      is_anycast(packet.destination.address))
+      !hand.has_ends || packet.is_error)
     return true;
-  const Ticket* ticket = find_ticket(skb, hand, packet.source, packet.is_tcp());
   const bool is_watched = watch->buffer != 0 && watch->kind < Watch::kDirect;
+  const bool has_other_source = is_watched && (kAsIs | watch->flow.end.port) == skb->tc_index &&
+                                watch->flow.is_tcp == packet.is_tcp() &&
+                                watch->flow.client.address != packet.source.address;
   const bool is_in_hand = is_watched && watch->flow.client == packet.source;
+  if (packet.is_tcp() && !is_syn(packet) && !has_other_source)
+    return !is_in_hand || !has_left_own_server(skb, hand, *watch);
+  if (is_anycast(packet.destination.address)) return true;
+  const Ticket* ticket = find_ticket(skb, hand, packet.source, packet.is_tcp());
   if (is_in_hand && (watch->kind == Watch::kTurned || watch->kind == Watch::kTurnedSyn)) return true;
   hand.peer.end = packet.destination;
+  hand.target = {0, packet.destination, Origin::kLearnt, false};
+  if (ticket == nullptr && has_other_source && !delivering_hidden(skb, watch->flow, hand.target))
+    return false;
   const bool is_players = ticket != nullptr || is_in_hand;
   if (!is_players && !is_known_server(hand.peer)) return true;
   skb->tc_index = kSeen;
   hand.flow = {packet.source, packet.destination, packet.is_tcp()};
   if (is_players) hand.flow.end = ticket != nullptr ? ticket->asked : watch->flow.end;
-  const Target target{skb->ifindex, packet.destination, Origin::kLearnt, false};
+  hand.target.device = skb->ifindex;
   const uint32_t station = Skb(skb, packet).read_station();
-  if (is_players && is_displaced(hand.flow, target, station)) return false;
+  if (is_players && is_displaced(hand.flow, hand.target, station)) return false;
   if (note_question(hand.peer, hand.flow.end, is_players) == Noted::kTaken) return false;
-  if (is_players) learn(hand.flow, target, station, true);
-  return true;
+  return !is_players || learn(hand.flow, hand.target, station);
 }
 
 // The host answers a packet that we have kept from a socket as if its port were closed.
@@ -54,10 +82,10 @@ inline IpAddress address_of(const bpf_sk_lookup& lookup, const uint32_t& v4, con
 // The host's NAT has forgotten a flow whose target is local. If it has since seen the server's packet, it
 // gives the player's another port, and if it cannot take up the flow again, it leaves the destination.
 inline bool is_misled(const FlowKey& flow, const Endpoint& client, const Endpoint& server, bool is_first) {
-  FlowTarget* known = has_targets() ? find_flow_target(flow) : nullptr;
+  FlowTarget* known = find_flow_target(flow);
   if (known == nullptr || known->target.origin != Origin::kLearnt || !known->target.is_local) return false;
   if (server == known->target.server ? client == flow.client : is_first) return false;
-  known->is_mapped = 1;
+  known->is_mapped = true;
   return true;
 }
 
@@ -98,10 +126,11 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
   hand->peer.client = flow.client;
   if (!is_tcp || is_translated || is_known_server(hand->peer))
     noted = note_question(hand->peer, flow.end, is_translated);
-  static constexpr Target kOwn;
-  if (packet->kind != Watch::kDirect && client == flow.client && noted != Noted::kTaken)
-    learn(flow, is_translated ? target : kOwn, 0, noted == Noted::kNew);
-  return SK_PASS;
+  if (Question* question = is_tcp ? nullptr : questions.find(hand->peer))
+    question->is_players = packet->kind != Watch::kDirect;
+  const bool shows_target =
+      is_translated && packet->kind != Watch::kDirect && client == flow.client && noted != Noted::kTaken;
+  return !shows_target || learn(flow, target, 0) ? SK_PASS : SK_DROP;
 }
 
 }  // namespace ff::bpf

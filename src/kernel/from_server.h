@@ -72,6 +72,7 @@ inline bool is_local_datagram(const Hand& hand) {
   }
   if (!hand.turn.is_local) return question;
   skb->tc_index = kSeen;
+  question->was_answered = 1;
   if (question->is_translated || (is_datagram && !has_chosen(skb, packet, *question))) return question;
   question->used_at_s = seconds_now();
   question->is_unanswered = false;
@@ -100,10 +101,9 @@ inline bool is_local_datagram(const Hand& hand) {
 // The host's NAT has forgotten a flow if its local server's packet leaves with the target's own source.
 inline void map_if_forgotten(const SkbHeaders& packet, Hand& hand) {
   hand.flow = {packet.destination, hand.turn.to, packet.is_tcp()};
-  FlowTarget* known = has_targets() ? flow_targets.find(hand.flow) : nullptr;
-  if (known == nullptr) return;
-  known->used_at_s = seconds_now();
-  if (hand.turn.is_local && known->target.server == packet.source) known->is_mapped = 1;
+  FlowTarget* known = find_flow_target(hand.flow);
+  if (known != nullptr && hand.turn.is_local && known->target.server == packet.source)
+    known->is_mapped = true;
 }
 
 // A packet from a server gets the source that its client has asked, unless `hand.turn` then says otherwise.

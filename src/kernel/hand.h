@@ -48,12 +48,14 @@ struct Hand {
   Turn turn;
   FlowKey flow;
   FlowKey peer;
+  Target target;  // Where the host's NAT has led it.
   Packet parsed;
   SlotKey slot_key;
   uint32_t slot_version;
   uint32_t service;  // Of that slot's hold.
   int verdict;
   bool has_target;
+  bool lacks_target;
   bool is_routine;
   bool is_asking;  // A socket lookup is our own.
   ReplyWay reply_way;

@@ -26,6 +26,15 @@
 // One that user space maps into its memory.
 #define BPF_SHARED_ARRAY(name, Value, entries) \
   BPF_MAP_WITH_FLAGS(name, uint32_t, Value, BPF_MAP_TYPE_ARRAY, entries, BPF_F_MMAPABLE)
+#define BPF_QUEUE(name, Value, entries)                \
+  extern "C" {                                         \
+  [[gnu::section(".maps")]] struct name##_definition { \
+    int (*type)[BPF_MAP_TYPE_QUEUE];                   \
+    int (*value_size)[sizeof(Value)];                  \
+    int (*max_entries)[entries];                       \
+  } name##_map;                                        \
+  }                                                    \
+  constexpr ff::bpf::Queue<Value> name { &name##_map }
 
 namespace ff::bpf {
 
@@ -44,6 +53,16 @@ struct Map {
   // A lookup takes no lock, and most keys are absent.
   void erase(const Key& key) const {
     if (find(key) != nullptr) call<BPF_FUNC_map_delete_elem>(definition, &key);
+  }
+
+  void* definition;
+};
+
+template <typename Value>
+struct Queue {
+  // False if it is full.
+  bool push(const Value& value) const {
+    return call<BPF_FUNC_map_push_elem>(definition, &value, uint64_t{0}) == 0;
   }
 
   void* definition;

@@ -60,6 +60,8 @@ enum class Origin : uint8_t { kNone, kLearnt, kSetting, kClaim };
 // Where a service's port leads.
 struct Target {
   bool operator==(const Target&) const = default;
+  // The host's NAT also gives the player another address, so only that NAT can lead the flow.
+  bool hides_player() const { return origin == Origin::kLearnt && !is_local && device == 0; }
 
   uint32_t device = 0;  // That leads to a learnt one which is not local.
   Endpoint server;
@@ -67,18 +69,24 @@ struct Target {
   bool is_local = false;  // The address is one of the host's own.
 };
 
-// A port's target for new flows.
-struct PortTarget {
-  Target target;
-};
-
-// A flow keeps its target when its port gets another.
+// A copy of what a flow's hold says of its server.
 struct FlowTarget {
   Target target;
-  uint32_t used_at_s = 0;
-  uint16_t is_mapped = 0;     // Or the host's own NAT still leads the client's packets there.
-  uint16_t is_displaced = 0;  // That NAT has led its last datagram to another server.
+  uint32_t noted_at_ms = 0;
+  bool is_mapped = false;     // Or the host's own NAT still leads the client's packets there.
+  bool is_settled = false;    // It has no target, and has been answered.
+  bool is_doubted = false;    // It has no target yet, and its port's last one is not there.
+  bool is_displaced = false;  // The host's NAT has led its last packet to another server.
+  uint32_t since_ms = 0;      // Of either of those two.
+  uint32_t told_at_ms = 0;    // When the agent was last told that it is displaced.
   uint32_t station = 0;       // The end of a container's hardware address, once a packet has shown it.
+};
+
+// Where the host's NAT has led a flow's packet.
+struct FlowNews {
+  FlowKey flow;
+  Target target;
+  uint32_t is_displaced = 0;  // Or that is the flow's server from now on.
 };
 
 // The way that the host's own routing has chosen, by whatever rules and marks.
@@ -111,19 +119,14 @@ struct Question {
   bool is_new = false;                // None of its packets has been watched.
   bool is_marked_if_tracked = false;  // No untracked copy has had a mark.
   bool is_untroubled = false;         // No note of a drop or of a closed port stands against its flow.
-  uint8_t unused = 0;
-};
-
-// A UDP flow's datagrams to a target that has vanished, or that has lost its port.
-struct Stranded {
-  uint32_t first_at_ms = 0;
-  uint32_t last_at_ms = 0;
+  bool is_players = false;            // It has come through the fabric, to a local server.
+  uint32_t was_answered = 0;          // By a local server, at any time.
 };
 
 // Both the agent and the kernel read and write this in place.
 struct HostState {
   uint32_t has_targets = 0;
-  uint32_t learnt = 0;        // How often a port's target has been learnt.
+  uint32_t news = 0;          // How many FlowNews there have been.
   uint32_t agent_at_s = 0;    // When the agent last looked at the network.
   uint32_t routed_marks = 0;  // The bits of a mark that the host's routing rules look for.
 };

@@ -87,7 +87,7 @@ inline bool is_connected_elsewhere(__sk_buff* skb, Hand& hand) {
     return;
   order_loads();  // The verifier need not follow the rest once for each kind of packet.
   const FlowKey& flow = hand.flow;
-  if (has_targets() && port_targets.find({flow.end, flow.is_tcp}) != nullptr) return;
+  if (is_on_targeted_port(flow)) return;
   if (flow.is_tcp != 0) return void(hand.is_routine = dropped.find(flow) == nullptr);
 
   hand.peer = peer_of(flow.client, flow.end, false, true);

@@ -17,64 +17,27 @@ struct Ticket {
 // By player and `tc_index`.
 BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
 
-// A flow that had begun at the host's own server before its port got a target stays there.
-inline bool has_own_server(__sk_buff* skb, Hand& hand) {
-  const FlowKey& flow = hand.flow;
-  const int found = socket_state(skb, hand, flow.end);
-  if (flow.is_tcp != 0) return found != kNoSocket && found != BPF_TCP_LISTEN && found != BPF_TCP_TIME_WAIT;
-  hand.peer = peer_of(flow.client, flow.end, false, true);
-  const Question* question = find_question(hand.peer);
-  return found != kNoSocket && question != nullptr && !question->is_translated;
+// Whether only the agent knows where the packet in `hand.parsed` must go.
+[[gnu::noinline]] static inline bool lacks_target(Hand& hand) {
+  const Flow& flow = hand.parsed.flow;
+  hand.flow = {flow.client, flow.service, flow.is_tcp()};
+  if (!is_on_targeted_port(hand.flow)) return false;
+  const FlowTarget* known = flow_targets.find(hand.flow);
+  return known == nullptr || known->is_doubted;
 }
 
-// Null if the host's NAT is to choose, which it does for a flow's first packet unless the agent has named a
-// target.
-inline FlowTarget* choose_target(__sk_buff* skb, Hand& hand, const Target& usual, bool is_syn) {
-  const FlowKey& flow = hand.flow;
-  const bool is_named = usual.origin > Origin::kLearnt;
-  FlowTarget* known = find_flow_target(flow);
-  // A claim's UDP flows have ended with it, so this is another.
-  if (known != nullptr && flow.is_tcp == 0 && known->target.origin == Origin::kClaim &&
-      usual.origin != Origin::kClaim) {
-    flow_targets.erase(flow);
-    known = nullptr;
-  }
-  if (known == nullptr) {
-    if (!is_named && flow.is_tcp == 0) return nullptr;
-    static constexpr Target kOwn;
-    const bool stays = is_syn ? !is_named : has_own_server(skb, hand);
-    if (stays && flow.is_tcp == 0) return nullptr;
-    return stays ? set_flow_target(flow, kOwn, false) : set_flow_target(flow, usual, true);
-  }
-  if (is_syn && !is_named) return nullptr;
-  if (!is_named || known->target.server == usual.server) return known;
-  // A UDP flow follows its server to a new address. A stray SYN moves no open connection.
-  if (flow.is_tcp == 0)
-    return known->target.origin == usual.origin ? set_flow_target(flow, usual, true) : known;
-  hand.peer = {flow.client, known->target.server, 1};
-  const Question* question = find_question(hand.peer);
-  return is_syn && (question == nullptr || !question->is_open) ? set_flow_target(flow, usual, true) : known;
-}
-
-// For a player's packet, whose ends are in `hand.flow`.
-[[gnu::noinline]] static inline void find_target(__sk_buff* skb, Hand& hand, bool is_syn, bool is_error) {
-  const FlowKey& flow = hand.flow;
-  const PortTarget* port = has_targets() ? port_targets.find({flow.end, flow.is_tcp}) : nullptr;
-  if (port == nullptr) return;
-  FlowTarget* known = choose_target(skb, hand, port->target, is_syn);
-  const Target& target = known != nullptr ? known->target : port->target;
-  const bool has_vanished = flow.is_tcp == 0 && vanished.find(target.server.address) != nullptr;
-  if (has_vanished && has_given_up(flow)) return flow_targets.erase(flow);
+// For a player's packet, whose ends are in `hand.flow`. The host's NAT and firewall see each SYN for a
+// published port.
+[[gnu::noinline]] static inline void find_target(Hand& hand, bool is_syn, bool is_error) {
+  const FlowTarget* known = find_flow_target(hand.flow);
   if (known == nullptr) return;
-  known->used_at_s = seconds_now();
-  if (target.origin == Origin::kNone) return;
-  // The host's NAT would lead it to the port's next server, and the target's address may be that one's too.
-  if (has_vanished && target.origin != Origin::kSetting) return void(hand.turn.step = Step::kDrop);
+  const Target& target = known->target;
+  const bool is_learnt = target.origin == Origin::kLearnt;
+  if (target.origin == Origin::kNone || target.hides_player() || (is_learnt && is_syn)) return;
   hand.turn = {target.device, target.server, Step::kNone, target.is_local};
   hand.has_target = true;
-  if (known->is_mapped == 0 && !(is_error && !target.is_local)) return;
+  if (!known->is_mapped && !(is_error && !target.is_local)) return;
   // Netfilter would track one direction alone, or still has the flow as its own NAT has made it.
-  const bool is_learnt = target.origin == Origin::kLearnt;
   hand.turn.step = is_learnt == target.is_local ? Step::kUntracked
                    : is_learnt                  ? Step::kAround
                                                 : Step::kTracked;
@@ -118,7 +81,7 @@ inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& pla
     hand.flow = {packet.source, packet.destination, packet.is_tcp()};
     hand.turn.to = packet.destination;
     skb->tc_index = kAsIs | packet.destination.port;
-    find_target(skb, hand, is_syn(packet), packet.is_error);
+    find_target(hand, is_syn(packet), packet.is_error);
     follow_connected_socket(skb, hand);
     if (!packet.is_error && (!packet.is_tcp() || is_syn(packet) || hand.turn.step != Step::kNone))
       note_turn(skb, hand, (packet.flags & tcp::kRst) != 0);
@@ -147,6 +110,11 @@ inline bool is_players_packet(const __sk_buff* skb) {
   return skb->tc_index >= kAsIs || skb->tc_index == kTurnedLocally || skb->tc_index == kTurnedAway;
 }
 
+inline bool has_had_server(const FlowKey& flow) {
+  const FlowTarget* known = find_flow_target(flow);
+  return known != nullptr && (known->is_settled || known->target.origin != Origin::kNone);
+}
+
 // For a player's packet at the uplink's ingress.
 [[gnu::noinline]] static inline void watching(__sk_buff* skb, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
@@ -161,7 +129,7 @@ inline bool is_players_packet(const __sk_buff* skb) {
   bool is_first = question != nullptr && std::exchange(question->is_new, false) && is_turned;
   if (Ticket* ticket =
           question == nullptr && !packet.is_tcp() ? find_ticket(skb, hand, packet.source, 0) : nullptr)
-    is_first = std::exchange(ticket->is_new, 0) != 0 && find_flow_target(hand.flow) == nullptr;
+    is_first = std::exchange(ticket->is_new, 0) != 0 && !has_had_server(hand.flow);
   const Watch usual = is_turned ? Watch::kTurned : Watch::kAsIs;
   const Watch kind = !is_syn(packet) ? usual : is_turned ? Watch::kTurnedSyn : Watch::kSyn;
   watch(skb, hand.flow, kind, is_first && !packet.is_tcp(), packet.fragment_id);

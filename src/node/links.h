@@ -16,6 +16,7 @@ namespace ff {
 
 class FloodGuard;
 class ForwarderPrograms;
+class HostServers;
 class LentRoutes;
 class ReplyRelay;
 struct SlotsControl;
@@ -55,7 +56,11 @@ class Link {
 
 class AgentLink : public Link {
  public:
-  virtual void send_to_server(uint16_t backend, Bytes packet) = 0;
+  using FindHold = absl::FunctionRef<Hold*(const Flow&)>;
+
+  virtual void send_to_server(uint16_t backend, Bytes packet, FindHold find_hold) = 0;
+  // Null if a hold's backend is all that there is to know of its server.
+  virtual HostServers* servers() { return nullptr; }
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
   // At every tick, and before a successor first uses them.
   virtual void grow_kernel_holds(Time /*now*/) {}
@@ -64,18 +69,11 @@ class AgentLink : public Link {
   // While they do, the link has Linux check the gateway.
   virtual void set_replies_seem_lost(bool /*seem_lost*/) {}
   virtual std::vector<Flow> take_unreached_flows() { return {}; }
-  using IsHeld = absl::FunctionRef<bool(const Flow&)>;
   // A batch without the packets that may be for the host's other clients. Those for players come again.
   virtual std::span<const MutableBytes> sure_replies(std::span<const MutableBytes> packets,
-                                                     IsHeld /*is_held*/) {
+                                                     FindHold /*find_hold*/) {
     return packets;
   }
-  // Those that the kernel has learnt. A successor must not call this before it has taken over.
-  virtual void save_targets() {}
-  virtual void name_targets(const NamedTargets& /*named*/) {}
-  // The TCP connections whose server has vanished since the last call.
-  virtual std::vector<Flow> take_lost_connections() { return {}; }
-  virtual std::vector<ReplacedTarget> take_replaced_targets() { return {}; }
   virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
   virtual bool loses_packets_unseen() const { return false; }
   // From now on, also with no agent, the kernel answers the monitors for this host alone, or for none.
@@ -88,8 +86,8 @@ std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance&
 std::unique_ptr<AgentLink> make_udp_agent_link(const Config& config, Inheritance& inheritance);
 std::unique_ptr<Link> make_tun_forwarder_link(const Config& config, Inheritance& inheritance,
                                               ForwarderPrograms& programs);
-// `udp_flows` are those that the last agent left.
+// `holds` are those that the last agent left.
 std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance,
-                                               const std::vector<Flow>& udp_flows);
+                                               std::span<Hold> holds);
 
 }  // namespace ff

@@ -88,7 +88,9 @@ class UdpAgentLink final : public AgentLink {
   void send_to_player(const IpAddress& player, Bytes packet) override {
     players_.send(player.low32(), 0, packet);
   }
-  void send_to_server(uint16_t backend, Bytes packet) override { servers_.send(0, backend, packet); }
+  void send_to_server(uint16_t backend, Bytes packet, FindHold /*find_hold*/) override {
+    servers_.send(0, backend, packet);
+  }
   void flush() override {
     servers_.flush();
     players_.flush();

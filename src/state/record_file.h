@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 #include <span>
 #include <vector>
@@ -29,17 +30,27 @@ class RecordFile {
     return records;
   }
 
-  // It takes no longer for a long file.
-  void put(size_t position, const Record& record) {
-    disk_.run([=, this] { note(write(path_, 0, position, {&record, 1})); });
+  // Each at its position. It takes no longer for a long file.
+  void put(const std::vector<std::pair<size_t, Record>>& records) {
+    if (records.empty()) return;
+    disk_.run([=, this] {
+      for (const auto& [position, record] : records) {
+        if (!write(path_, 0, position, {&record, 1})) note_failure();
+      }
+    });
   }
 
   void replace(const std::vector<Record>& records) {
     disk_.run([=, this] {
       const std::filesystem::path draft = path_.string() + ".new";
-      note(write(draft, O_TRUNC, 0, records) && ::rename(draft.c_str(), path_.c_str()) == 0);
+      const bool is_written =
+          write(draft, O_TRUNC, 0, records) && ::rename(draft.c_str(), path_.c_str()) == 0;
+      is_written ? void(has_failed_ = false) : note_failure();
     });
   }
+
+  // False from a failed write until a replace() has succeeded.
+  bool is_whole() const { return !has_failed_; }
 
  private:
   static bool write(const std::filesystem::path& path, int flags, size_t position,
@@ -50,13 +61,13 @@ class RecordFile {
            static_cast<ssize_t>(records.size_bytes());
   }
 
-  void note(bool is_written) {
-    if (!std::exchange(has_failed_, !is_written) && !is_written)
+  void note_failure() {
+    if (!has_failed_.exchange(true))
       spdlog::warn("cannot write {}, so a restart of the agent may end connections", path_.string());
   }
 
   std::filesystem::path path_;
-  bool has_failed_ = false;
+  std::atomic<bool> has_failed_ = false;
   DiskThread disk_;
 };
 

@@ -78,9 +78,10 @@ TEST_F(KnownIssueLargeRestart, APacketPassesWithinASecondOfTheAgentsStart) {
 }
 
 TEST_F(LargeRestartTest, TheKernelIsToldOfTheFlowsThatWereInUseLast) {
-  const std::vector<Flow> flows = Agent::udp_flows(fabric_.settings, fabric_.table(host_), 10);
-  EXPECT_EQ(flows.size(), 10U);
-  EXPECT_EQ(std::ranges::count(flows, live_), 1);
+  const std::vector<const Hold*> holds =
+      latest_udp_holds(HoldTable::records_in(fabric_.table(host_), fabric_.settings), 10);
+  EXPECT_EQ(holds.size(), 10U);
+  EXPECT_EQ(std::ranges::count(holds, live_, &Hold::flow), 1);
 }
 
 // How many of a host's TCP connections are asked about in what is left of their deadline after the longest

@@ -51,7 +51,7 @@ def start_container(lab, site, number, published, port):
     return place
 
 
-def add_container(lab: Lab, host: str, place: str, number: int) -> None:
+def add_container(lab: Lab, host: str, place: str, number: int, hardware_address: str = "") -> None:
     """Another on the first one's bridge, behind the device box{number}. Its addresses end in that number."""
     keeper = lab.start(host, "unshare", "--net", "sh", "-c", "echo; exec sleep 600")
     keeper.stdout.readline()
@@ -59,6 +59,8 @@ def add_container(lab: Lab, host: str, place: str, number: int) -> None:
     wiring = WIRING[WIRING.index("ip link add box") : WIRING.index("nft ")].format(pid=keeper.pid)
     for first in ("box", "172.17.0.2", "fd17::2"):
         wiring = wiring.replace(first, f"{first.removesuffix('2')}{number}")
+    if hardware_address:
+        wiring = wiring.replace("peer name eth0", f"peer name eth0 address {hardware_address}")
     # Or the bridge's hardware address would change with its ports.
     fixed = "ip link set docker0 address $(ip -brief link show docker0 | awk '{print $3}')"
     lab.run(host, "sh", "-ec", f"{fixed}\n{wiring}")

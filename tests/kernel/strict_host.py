@@ -50,8 +50,8 @@ nft 'table inet host {{
 
 
 @contextlib.contextmanager
-def strict_host_lab(folder: Path) -> Iterator[Lab]:
-    with BgpLab(folder, SMALLEST_TOPOLOGY) as running:
+def strict_host_lab(folder: Path, topology: str = SMALLEST_TOPOLOGY) -> Iterator[Lab]:
+    with BgpLab(folder, topology) as running:
         for site in (1, 2):
             running.do("backend_drain", site=site, backend=0)
         running.serve_echo([(0, 0)])

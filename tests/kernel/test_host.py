@@ -603,7 +603,7 @@ def test_so_can_one_behind_a_mapped_port(lab: Lab, family: int) -> None:
 def test_a_starting_agent_does_not_wait_to_write_its_targets(lab: Lab) -> None:
     """A pipe with no reader stands for a slow disk."""
     config = Path(lab.backend(0, 0)["config"])
-    draft = config.parent / tomllib.loads(config.read_text())["agent"]["state_dir"] / "flow-targets.new"
+    draft = config.parent / tomllib.loads(config.read_text())["agent"]["state_dir"] / "target-stations.new"
     with players(lab) as old:
         os.mkfifo(draft)
         try:

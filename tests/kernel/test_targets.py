@@ -4,23 +4,21 @@ import contextlib
 import itertools
 import json
 import os
-import signal
 import socket
 import subprocess
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 from containers import add_container
+from echo_matches import INNER_PORT, ask_agent, at, backend_target, claim, hand_over, matches_lab
 from harness import (
     ECHO_PORT,
-    PROGRAM,
     Lab,
     assert_echoes,
     let_nodes_look,
-    processes_that_mention,
     read_greeting,
+    readable,
     wait_until,
 )
 from running_clock import rest
@@ -38,12 +36,10 @@ from strict_host import (
     own_address,
     restart_agent,
     shell,
-    strict_host_lab,
 )
 
 BOX = "container 0 0"
 OTHER_BOX = "container 0 3"
-INNER_PORT = 7199
 STRANGERS = {V4: "198.19.77.1", V6: "fd77::1"}  # The router's. The host reaches them by its default route.
 both_kinds = pytest.mark.parametrize("kind", [TCP, UDP], ids=["tcp", "udp"])
 Ends = tuple[socket.socket, socket.socket]
@@ -51,42 +47,11 @@ Ends = tuple[socket.socket, socket.socket]
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
-    with strict_host_lab(tmp_path_factory.mktemp("targets")) as running:
+    with matches_lab(tmp_path_factory.mktemp("targets")) as running:
         add_container(running, HOST, OTHER_BOX, 3)
-        shell(running, "nft insert rule inet docker through ct state untracked accept")
         for address in STRANGERS.values():
             shell(running, f"ip address add {address} dev lo", "router")
         yield running
-
-
-def at(number: int, port: int = INNER_PORT) -> list[str]:
-    return [f"172.17.0.{number}:{port}", f"[fd17::{number}]:{port}"]
-
-
-def ask_agent(lab: Lab, verb: str, ports: int | str, *options: str) -> None:
-    lab.run(HOST, PROGRAM, verb, ports, "--config", lab.backend(0, 0)["config"], *options)
-
-
-def claim(lab: Lab, ports: int | str, targets: list[str]) -> None:
-    ask_agent(lab, "claim", ports, "--ttl", "0", *(f"--target={target}" for target in targets))
-
-
-@contextlib.contextmanager
-def backend_target(lab: Lab, targets: list[str]) -> Iterator[None]:
-    config = Path(lab.backend(0, 0)["config"])
-    before = config.read_text()
-
-    def reload(text: str) -> None:
-        config.write_text(text)
-        for process in processes_that_mention(str(config)):
-            os.kill(process, signal.SIGHUP)
-        let_nodes_look()
-
-    reload(before.replace("[[backend]]\n", f"[[backend]]\ntarget = {json.dumps(targets)}\n"))
-    try:
-        yield
-    finally:
-        reload(before)
 
 
 def listen(lab: Lab, family: int, kind: int, place: str = BOX, port: int = INNER_PORT) -> socket.socket:
@@ -126,12 +91,6 @@ def talk(player: socket.socket, server: socket.socket) -> None:
         while receiver.type == TCP and len(received) < size:
             received += receiver.recv(size)
         assert received == data
-
-
-def hand_over(lab: Lab) -> None:
-    before = lab.handovers()
-    lab.do("agent_upgrade", site=0, backend=0)
-    wait_until(lambda: lab.handovers() > before, "the handover")
 
 
 def talk_through_trouble(lab: Lab, sessions: list[Ends]) -> None:
@@ -406,6 +365,26 @@ def test_a_containers_replies_follow_a_route_that_a_mark_has_chosen(
             time.sleep(rest_s)
             for ends in sessions:
                 talk(*ends)
+
+
+class LostMarkError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostMarkError, reason="docs/known-issues.md")
+def test_known_issue_a_connections_mark_outlives_a_restart(lab: Lab) -> None:
+    with (
+        nat_rules(lab, f"tcp dport 7318 dnat ip to {at(2)[0]}"),
+        routed_by_mark(lab, BY_CONNECTION),
+        joined(lab, V4, TCP, 7318) as (player, server),
+    ):
+        talk(player, server)
+        restart_agent(lab)
+        server.send(b"state")
+        with contextlib.suppress(ConnectionResetError):
+            if readable([player], 1) and player.recv(10) == b"state":
+                return
+        raise LostMarkError
 
 
 def test_a_firewall_that_rejects_the_copies_of_those_replies_ends_no_connection(lab: Lab) -> None:

@@ -6,7 +6,13 @@
 
 namespace ff {
 
+struct Hold;
 struct HoldMemory;
+
+// Which of the servers that a port has led to is a connection's: see host/server_records.h.
+using ServerNumber = uint8_t;
+constexpr ServerNumber kServerAsAsked = 0;  // Its packets keep their destination.
+constexpr ServerNumber kServerNumbers = 64;
 
 class Ports {
  public:
@@ -59,6 +65,15 @@ class AgentPorts : public Ports {
   virtual std::vector<Flow> take_unreached_flows() = 0;
   // Whether this UDP flow's last datagram has met a closed port. Each is told of once.
   virtual bool take_no_socket(const Flow& flow) = 0;
+
+  // One backend's port may lead to one server after another. Nothing if a new connection must be refused.
+  virtual std::optional<ServerNumber> choose_server(const Flow& /*flow*/) { return kServerAsAsked; }
+  // Whether the tuple's next TCP connection would be given the server that the hold has.
+  virtual bool has_current_server(const Hold& /*hold*/) { return true; }
+  // False while the hold's server is silent, and for good once it has gone.
+  virtual bool reaches_server(const Hold& /*hold*/) { return true; }
+  // For a server's datagram that has no hold: whether it is for a former player, and not for another client.
+  virtual bool is_for_former_player(const Flow& /*flow*/) { return false; }
 };
 
 }  // namespace ff

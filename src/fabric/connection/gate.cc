@@ -23,6 +23,14 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   return std::min({homes.tick(), listing.tick(), expiry.tick(), admission.limits().tick()});
 }
 
+void Gate::on_lost_server(const Flow& flow) {
+  if (flow.is_tcp()) return expiry.end_vanished(flow);
+  Hold* hold = table.find(node.hasher.key(flow));
+  if (hold == nullptr) return;
+  lent.take_back(*hold);
+  hold->lose_server();
+}
+
 void Gate::serialize(Archive& archive) {
   archive(listing, admission.backends(), tcp.brake, tcp.unanswered_syns, view, expiry.residents(),
           tcp.lost_resets, delivery.delivered(), delivery.meter());

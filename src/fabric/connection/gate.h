@@ -20,6 +20,8 @@ struct Gate {
   // The kernel passes no packet unless `host_is_sound`.
   Time tick(bool fresh_view, bool host_is_sound);
   void follow_blocks() const;
+  // Its client is told, and reaches no other server.
+  void on_lost_server(const Flow& flow);
   // Answers may be lost or waiting on their way to this agent, so that silence proves nothing.
   void note_overload() {
     tcp.keepalives.note_overload();

@@ -146,7 +146,7 @@ bool GateAdmission::must_leave(const Hold& hold) const {
   const std::optional<ServiceId> service = node_.services.find(hold.flow);
   if (!hold.flow.is_tcp() || !service) return false;
   const ServicePort port{*service, hold.flow.service.port};
-  return !backends_.keeps_tuple(hold.backend, port, node_.now());
+  return !backends_.keeps_tuple(hold.backend, port, node_.now()) || !ports_.has_current_server(hold);
 }
 
 // The ingresses' shares assume that this table is as large as theirs, and gets its even part of the flows.
@@ -182,8 +182,10 @@ Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
   if (backend && node_.settings.services[*service].placement == Placement::kClaimed &&
       !backends_.is_claimed({*service, key.flow.service.port}))
     backend.reset();
-  Hold* hold = backend && has_storage()
-                   ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin))
+  const std::optional<ServerNumber> server = backend ? ports_.choose_server(key.flow) : std::nullopt;
+  if (!server) backend.reset();
+  Hold* hold = backend && server && has_storage()
+                   ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin), *server)
                    : nullptr;
   if (hold == nullptr) {
     // The votes may still have an ended hold's route. Without it, the homes let them lapse.

@@ -15,6 +15,11 @@ bool may_have_closed(const Hold& hold, const Packet& packet, Seconds now) {
   return !hold.is_unused() || !hold.is_being_heard(now) || static_cast<int32_t>(packet.seq - hold.isn) > 0;
 }
 
+void mend_syn_ack(MutableBytes bytes, size_t largest_packet, bool is_for_player) {
+  clamp_mss(bytes, largest_packet);
+  if (is_for_player) decline_multipath(bytes);
+}
+
 }  // namespace
 
 GateDelivery::GateDelivery(const GateParts& parts, GateExpiry& expiry)
@@ -74,6 +79,7 @@ void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& c
 
 bool GateDelivery::turns_away_stranger(const Hold& hold, const Packet& packet) {
   if (!names_another_server(node_, backends_, hold.backend, packet)) return false;
+  node_.notifier.hear(packet);
   if (checksums_hold(packet)) node_.notifier.refuse(hold.flow, 0, Counter::kRefusedConflict);
   return true;
 }
@@ -112,7 +118,8 @@ bool GateDelivery::spares_cookie(const Hold& hold, const Packet& packet, bool en
 }
 
 void GateDelivery::deliver(Hold& hold, const Packet& packet) {
-  if (hold.has_lost_server()) return ended_flows_.turn_away(hold, packet);
+  if (hold.has_lost_server() || (hold.server_number != kServerAsAsked && !ports_.reaches_server(hold)))
+    return ended_flows_.turn_away(hold, packet);
   node_.counters.add(Counter::kDelivered);
   meter_.count<Direction::kToServer>(hold.backend, packet);
   if (!packet.is_syn() || node_.settings.exit_sites.empty())
@@ -167,11 +174,10 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
     if (!follow_server(*hold, reply)) return node_.counters.add(Counter::kDropCutOff);
     if (tcp_.lost_resets.keeps_reset(*hold, packet, was_asked)) return;
     meter_.count<Direction::kToClient>(hold->backend, packet);
+  } else if (reply.kind == PacketKind::kUdp && ports_.is_for_former_player(reply.flow)) {
+    return node_.counters.add(Counter::kDropNoRoute);  // The tuple may have another server by now.
   }
-  if (packet.has(tcp::kSyn)) {
-    clamp_mss(bytes, node_.transport.largest_packet());
-    if (hold != nullptr) decline_multipath(bytes);
-  }
+  if (packet.has(tcp::kSyn)) mend_syn_ack(bytes, node_.transport.largest_packet(), hold != nullptr);
   node_.counters.add(Counter::kReplies);
   // Only players' packets go to an exit. A later fragment follows its first.
   if (datagram) stranger_ = hold == nullptr ? packet.flow.client.address : IpAddress{};

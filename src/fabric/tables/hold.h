@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "fabric/base/ports.h"
 #include "fabric/base/timing.h"
 #include "fabric/messages.h"
 #include "fabric/tables/client_timer.h"
@@ -50,7 +51,8 @@ struct Hold {
 
   HoldId id;  // kNone in a free record.
   Flow flow;
-  uint16_t backend;
+  uint16_t backend : 10;
+  uint16_t server_number : 6;
   State state;
   Attempt attempt : 2;
   // That end's numbers are so near its ISN that a window would reach back beyond it.
@@ -144,6 +146,8 @@ struct Hold {
     if (static_cast<int32_t>(seq - client_acked) <= 0) awaited = false;
   }
 
+  void name_server(ServerNumber number) { server_number = number % kServerNumbers; }
+
   bool is_quiet_udp() const { return !flow.is_tcp() && udp_flags.is_quiet; }
   bool has_lost_server() const { return !flow.is_tcp() && udp_flags.has_lost_server; }
   void lose_server() { udp_flags.has_lost_server = udp_flags.owes_error = true; }
@@ -204,6 +208,7 @@ struct Hold {
   bool is_verified(const Packet& packet) const;
   void finish_if_both_closed();
 };
+static_assert(kMaxBackendsPerHost == 1 << 10);
 static_assert(sizeof(Hold) == 96 && std::is_trivially_copyable_v<Hold>);
 
 }  // namespace ff

@@ -9,7 +9,8 @@ namespace ff {
 namespace {
 
 constexpr uint64_t kMagic = 0x31'73'64'6c'6f'68'66'66;  // "ffholds1"
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kOlderFormatVersion = 1;  // Its holds name no server: see host/older_targets.h.
 constexpr size_t kAlignment = 64;
 constexpr uint32_t kRecordsAtOnce = 1 << 16;  // They take a few milliseconds.
 constexpr std::chrono::years kLongestUptime{100};
@@ -51,7 +52,7 @@ std::optional<NodeId> HoldTable::owner_of(Bytes memory) {
   std::memcpy(&header, memory.data(), sizeof(header));
   if (header.magic == 0) return std::nullopt;
   if (header.magic != kMagic) throw std::runtime_error("the file is not an agent's table");
-  if (header.version != kFormatVersion) {
+  if (header.version != kFormatVersion && header.version != kOlderFormatVersion) {
     throw std::runtime_error(
         fmt::format("the agent's table has format version {}, and this program reads version {}",
                     header.version, kFormatVersion));
@@ -66,6 +67,21 @@ std::array<Bytes, 2> HoldTable::fixed_parts(Bytes memory, const Settings& settin
 std::span<const Hold> HoldTable::records_in(Bytes memory, const Settings& settings) {
   return {reinterpret_cast<const Hold*>(&memory[records_offset(settings.shards)]),
           std::min<size_t>(reinterpret_cast<const Header*>(memory.data())->records_used, settings.max_flows)};
+}
+
+std::vector<const Hold*> latest_udp_holds(std::span<const Hold> records, size_t most) {
+  std::vector<std::pair<Seconds, const Hold*>> used;
+  for (const Hold& hold : records) {
+    if (hold.id != HoldId::kNone && !hold.flow.is_tcp()) used.emplace_back(hold.keep_until, &hold);
+  }
+  if (used.size() > most) {
+    std::ranges::nth_element(used, used.begin() + static_cast<ptrdiff_t>(most), std::greater());
+    used.resize(most);
+  }
+  std::vector<const Hold*> holds;
+  holds.reserve(used.size());
+  for (const auto& [until, hold] : used) holds.push_back(hold);
+  return holds;
 }
 
 HoldPreview HoldTable::preview(Bytes memory, const Settings& settings) {
@@ -112,6 +128,7 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
   }
   require_intact(is_bool(header_.minimums_read) && is_bool(header_.finished));
   require_intact(header_.fenced_at >= Time{} && header_.fenced_at < Time{kLongestUptime});
+  header_.version = kFormatVersion;
   ++header_.lives;
   const auto previewed = std::min<uint32_t>(preview.records.size(), header_.records_used);
   for (uint32_t record = 0; record < previewed; ++record) take_up(record, preview.records[record]);
@@ -178,7 +195,7 @@ Bytes HoldTable::next_growth() const {
   return {reinterpret_cast<const uint8_t*>(&records_[header_.records_used]), sizeof(Hold)};
 }
 
-Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {
+Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until, ServerNumber server) {
   if (free_.empty()) {
     if (header_.records_used == records_.size()) return nullptr;
     free_.push_back(header_.records_used);
@@ -188,6 +205,7 @@ Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until) {
   header_.last_hold_id = header_.last_hold_id % UINT32_MAX + 1;
   Hold& hold = records_[record];
   hold = {.flow = key.flow, .backend = backend, .keep_until = keep_until};
+  hold.name_server(server);
   if (!key.flow.is_tcp()) hold.attempt = Hold::Attempt::kSent;
   std::atomic_thread_fence(std::memory_order_release);  // For a crash, and for a preview.
   header_.records_used = std::max(header_.records_used, record + 1);

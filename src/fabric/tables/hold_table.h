@@ -22,6 +22,9 @@ struct HoldPreview {
   std::vector<Seen> records;
 };
 
+// The `most` that were in use last.
+std::vector<const Hold*> latest_udp_holds(std::span<const Hold> records, size_t most);
+
 class HoldTable {
  public:
   // The start of the table format. Then come each shard's minimum epoch, the holds, and the replay marks.
@@ -97,7 +100,7 @@ class HoldTable {
   // The memory that the next add() would touch for the first time, if any.
   Bytes next_growth() const;
   // Null if the table is full.
-  Hold* add(const Key& key, uint16_t backend, Seconds keep_until);
+  Hold* add(const Key& key, uint16_t backend, Seconds keep_until, ServerNumber server = kServerAsAsked);
   void erase(const Key& key, Hold& hold);
 
   template <typename Visit>

@@ -1,0 +1,55 @@
+// The kernel leads each flow by a note, in maps that are bounded and that go with the agent: see
+// kernel/targets.h. This is the packet thread's side of those maps.
+#pragma once
+
+#include "host/host_keys.h"
+#include "io/bpf_object.h"
+#include "packet/time.h"
+#include "table/shared_slots.h"
+
+namespace ff {
+
+class FlowNotes {
+ public:
+  struct Led {
+    Flow flow;
+    bpf::Target target;
+  };
+
+  FlowNotes(const BpfObject& programs, bpf::HostState& state);
+
+  // Or no flow has had a target since the maps were made.
+  bool are_in_use() const { return load_once(state_.has_targets) != 0; }
+  // Before any flow is led there. False if the kernel has no room.
+  bool add_port(const bpf::PortKey& port, const bpf::Target& target);
+  void remove_port(const bpf::PortKey& port) const { ports_.erase(port); }
+
+  // Before a packet of the flow is given to the kernel. False if it must not be.
+  bool lead(const Flow& flow, const bpf::Target& target) const;
+  // The same for a flow with no target. Returns for how long it has been doubted, and has reached nobody.
+  Duration leave_as_asked(const Flow& flow, bool is_settled, bool is_doubted) const;
+  // Its packets then come to the agent, and its target no longer speaks for it. False if it had none.
+  bool forget(const Flow& flow) const;
+  bool has_had_own_server(const Flow& flow) const;
+  // The same client's last flow to another port of this target, which could not tell the two apart.
+  std::optional<Flow> find_twin(const Flow& flow, const bpf::Target& target) const;
+  void forget_twin(const Flow& flow, const bpf::Target& target) const;
+  // Also tells the kernel whose replies are for these flows.
+  void remind(std::span<const Led> flows) const;
+
+  std::vector<bpf::FlowNews> take_news();
+  // For how long the host's NAT has been leading it to another server, if it does.
+  std::optional<Duration> displaced_for(const Flow& flow) const;
+  bool is_local(const bpf::PortKey& server) const { return servers_.find(server).value_or(true); }
+
+ private:
+  bpf::HostState& state_;
+  BpfMap<bpf::PortKey, bool> ports_;
+  BpfMap<bpf::FlowKey, bpf::FlowTarget> flows_;
+  BpfMap<bpf::FlowKey, bpf::Question> questions_;
+  BpfMap<bpf::PortKey, bool> servers_;
+  BpfMap<uint32_t, bpf::FlowNews> news_;
+  std::optional<uint32_t> news_seen_;
+};
+
+}  // namespace ff

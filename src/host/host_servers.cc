@@ -1,0 +1,437 @@
+#include "host/host_servers.h"
+
+#include "fabric/tables/hold_table.h"
+#include "host/older_targets.h"
+#include "packet/fragment.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kBetweenTidyings = 1min;
+constexpr Duration kVerdictIsFreshFor = 200ms;
+// A firewall's reload may take a port's rule away for a moment.
+constexpr Duration kDisplacedForGood = 2s;
+// The host's NAT may be about to lead a new flow's datagram to the port's next server.
+constexpr Duration kLedWithin = 100ms;
+
+}  // namespace
+
+using bpf::Origin;
+
+HostServers::HostServers(const Config& config, const BpfObject& programs, bpf::HostState& state)
+    : state_dir_(config.agent.state_dir),
+      services_{config.settings.services},
+      notes_(programs, state),
+      anycast_(addresses_of(services_.in_force)) {}
+
+void HostServers::load() {
+  if (!std::exchange(is_loaded_, true)) records_.load();
+}
+
+void HostServers::resume(const Config& config, std::span<Hold> holds) {
+  load();
+  // A reboot leaves the files, and a blank table.
+  if (holds.empty()) records_.erase_if([](const ServerRecord&) { return true; });
+  convert_older_targets(config, holds, records_);
+  // The number of a record that the file has lost must not come to mean another server.
+  for (const Hold& hold : holds) {
+    if (hold.id != HoldId::kNone && hold.server_number > ServerRecord::kClaimedAsAsked)
+      records_.keep_number(bpf::port_of(hold.flow), hold.server_number);
+  }
+  records_.for_each([&](const ServerRecord& record) { notes_.add_port(record.port, record.target); });
+  std::vector<FlowNotes::Led> flows;
+  for (const Hold* hold : latest_udp_holds(holds, bpf::kMostKnownFlows)) {
+    if (const std::optional<bpf::Target> target = target_of(*hold)) flows.push_back({hold->flow, *target});
+  }
+  notes_.remind(flows);
+}
+
+void HostServers::set_services(MachineServices services) {
+  services_ = std::move(services);
+  const std::scoped_lock lock(mutex_);
+  anycast_ = addresses_of(services_.both());
+}
+
+void HostServers::look(const std::map<unsigned, Device>& devices) {
+  absl::flat_hash_set<IpAddress> addresses;
+  for (const auto& [index, device] : devices)
+    addresses.insert(device.addresses.begin(), device.addresses.end());
+  {
+    const std::scoped_lock lock(mutex_);
+    addresses.insert(anycast_.begin(), anycast_.end());
+    own_addresses_.swap(addresses);
+  }
+  watch_.look(devices);
+}
+
+void HostServers::name(const NamedTargets& named) {
+  load();
+  const NamedTargets before = std::exchange(named_, named);
+  list_watched();
+  if (!std::exchange(is_named_, true)) {
+    remove_older_targets(state_dir_);
+    watch_.start(watched_);
+  }
+  take_news();
+  note_changed(records_.change_each([this](ServerRecord& record) {
+    const bpf::Target earlier = record.target;
+    follow_names(record);
+    if (record.target == earlier) return;
+    notes_.add_port(record.port, record.target);
+    moved_ports_.insert(record.port);
+  }));
+  for (const auto& [port, claim] : named_.of_claims) {
+    const auto earlier = before.of_claims.find(port);
+    if (earlier != before.of_claims.end() && earlier->second == claim) continue;
+    for (const Endpoint& target : claim.targets) {
+      silent_.erase(target.address);
+      watch_.expect(target.address);
+    }
+  }
+  forget_ended_containers();
+}
+
+std::optional<ServiceId> HostServers::service_of(const bpf::PortKey& port) const {
+  const Flow flow = bpf::flow_of({{}, port.end, port.is_tcp});
+  const std::optional<ServiceId> service = find_service(services_.in_force, flow);
+  return service ? service : find_service(services_.proposed, flow);
+}
+
+const ClaimedTarget* HostServers::claim_on(const bpf::PortKey& port) const {
+  const std::optional<ServiceId> service = named_.of_claims.empty() ? std::nullopt : service_of(port);
+  const auto found = service ? named_.of_claims.find({*service, port.end.port}) : named_.of_claims.end();
+  return found != named_.of_claims.end() ? &found->second : nullptr;
+}
+
+std::optional<bpf::Target> HostServers::target_among(const Targets& targets, const bpf::PortKey& port,
+                                                     Origin origin) const {
+  for (const Endpoint& server : targets) {
+    if (server.address.is_v4() != port.end.address.is_v4()) continue;
+    const std::scoped_lock lock(mutex_);
+    return bpf::Target{0, server, origin, own_addresses_.contains(server.address)};
+  }
+  return std::nullopt;
+}
+
+std::optional<bpf::Target> HostServers::target_of_backend(ServiceId service, const bpf::PortKey& port) const {
+  const auto found = named_.of_backends.find(service);
+  return found != named_.of_backends.end() ? target_among(found->second, port, Origin::kSetting)
+                                           : std::nullopt;
+}
+
+// Nothing if they must be refused.
+std::optional<ServerRecord> HostServers::server_for_newcomers(const bpf::PortKey& port) const {
+  ServerRecord record{port};
+  if (const ClaimedTarget* claim = claim_on(port)) {
+    if (is_outdated(*claim)) return std::nullopt;
+    if (port.is_tcp == 0) record.claim = claim->server;  // TCP outlives its claim.
+    record.target = target_among(claim->targets, port, Origin::kClaim).value_or(bpf::Target{});
+    if (!record.is_named() && !claim->targets.empty()) return std::nullopt;
+    if (record.is_named()) record.targeted_at = claim->targeted_at;
+  }
+  const std::optional<ServiceId> service =
+      record.is_named() || named_.of_backends.empty() ? std::nullopt : service_of(port);
+  if (const std::optional<bpf::Target> target = service ? target_of_backend(*service, port) : std::nullopt) {
+    record.target = *target;
+    record.service = service.value();
+  }
+  return is_there(record) ? std::optional(record) : std::nullopt;
+}
+
+// A UDP flow follows its own server to a new target, and ends when another server claims its port.
+void HostServers::follow_names(ServerRecord& record) const {
+  if (record.port.is_tcp != 0 || record.is_gone) return;
+  const ClaimedTarget* claim = record.claim != 0 ? claim_on(record.port) : nullptr;
+  if (claim != nullptr && claim->server != record.claim) {
+    record.is_gone = true;
+  } else if (record.target.origin == Origin::kSetting) {
+    record.target =
+        target_of_backend(static_cast<ServiceId>(record.service), record.port).value_or(record.target);
+  } else if (claim != nullptr && record.target.origin == Origin::kClaim) {
+    const bpf::Target target =
+        target_among(claim->targets, record.port, Origin::kClaim).value_or(record.target);
+    if (std::exchange(record.target, target) != target) record.targeted_at = claim->targeted_at;
+  }
+}
+
+std::optional<ServerNumber> HostServers::choose(const Flow& flow, FindHold find_hold) {
+  const std::optional<ServerRecord> record = server_for_newcomers(bpf::port_of(flow));
+  if (!record) return std::nullopt;
+  const ServerRecord* likely = record->is_named() ? &*record : records_.last_learnt(record->port);
+  if (likely != nullptr && has_open_twin(flow, likely->target, find_hold)) return std::nullopt;
+  // Both may remember the tuple's last connection for minutes.
+  if (notes_.are_in_use()) notes_.forget(flow);
+  if (likely != nullptr && !likely->is_named()) tracked_.forget(flow);
+  return record->is_named() || record->claim != 0 ? number_of(*record) : kServerAsAsked;
+}
+
+std::optional<ServerNumber> HostServers::number_of(const ServerRecord& record) {
+  if (!notes_.add_port(record.port, record.target)) return std::nullopt;
+  const size_t before = records_.count(record.port);
+  const std::optional<ServerNumber> number = records_.find_or_add(record);
+  if (before >= kServerNumbers / 2 && records_.count(record.port) > before) note_changed({&record.port, 1});
+  if (record.is_away() && watched_.insert(record.target.server.address).second) watch_.watch(watched_);
+  return number;
+}
+
+bool HostServers::has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const {
+  const std::optional<Flow> twin =
+      flow.is_tcp() && target.origin != Origin::kNone ? notes_.find_twin(flow, target) : std::nullopt;
+  if (!twin) return false;
+  const Hold* hold = find_hold(*twin);
+  if (hold != nullptr && (hold->open() || hold->connecting())) return true;
+  notes_.forget_twin(flow, target);
+  return false;
+}
+
+bool HostServers::takes_next_connection(const Hold& hold, FindHold find_hold) const {
+  const std::optional<ServerRecord> next = server_for_newcomers(bpf::port_of(hold.flow));
+  const std::optional<bpf::Target> own = target_of(hold);
+  if (!next || !own || has_open_twin(hold.flow, *own, find_hold)) return false;
+  if (next->is_named()) return next->target.server == own->server;
+  return own->origin <= Origin::kLearnt && !(notes_.are_in_use() && notes_.displaced_for(hold.flow));
+}
+
+bool HostServers::is_there(const ServerRecord& record) const {
+  return !record.is_gone && !(record.is_away() && silent_.contains(record.target.server.address));
+}
+
+// A server that has long been silent may just have come back. So a UDP client is first told when it has been
+// asked again, and until then prepare() drops its datagrams.
+bool HostServers::reaches(const Hold& hold) {
+  if (is_there(hold)) return true;
+  note_absence(hold);  // It may have been in its handshake when its server went.
+  const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  if (hold.flow.is_tcp() || record == nullptr || record->is_gone) return false;
+  const Time now = clock_now();
+  const auto silence = silent_.find(record->target.server.address);
+  const bool is_known =
+      hold.is_at_closed_port() || silence == silent_.end() || now - silence->second < kVerdictIsFreshFor;
+  return !is_known && waiting_.try_emplace(hold.id, Loss{hold.flow, now}).first->second.due >= asked_since_;
+}
+
+void HostServers::tell_waiting(FindHold find_hold, Time asked_since) {
+  const Time before = std::exchange(asked_since_, asked_since);
+  if (before == asked_since) return;
+  absl::erase_if(waiting_, [&](const auto& one) {
+    const auto& [flow, since] = one.second;
+    const Hold* hold = find_hold(flow);
+    if (hold == nullptr || hold->id != one.first || hold->is_at_closed_port() || is_there(*hold)) return true;
+    if (since >= before && since < asked_since) unreached_.push_back(flow);
+    return false;
+  });
+}
+
+// Nothing if its server is not there.
+std::optional<bpf::Target> HostServers::target_of(const Hold& hold) const {
+  if (hold.has_lost_server()) return std::nullopt;
+  if (hold.server_number == kServerAsAsked) return bpf::Target{};
+  const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  if (record == nullptr && hold.server_number == ServerRecord::kClaimedAsAsked) return bpf::Target{};
+  return record != nullptr && is_there(*record) ? std::optional(record->target) : std::nullopt;
+}
+
+bool HostServers::prepare(Bytes packet, FindHold find_hold) {
+  if (!notes_.are_in_use()) return true;
+  take_learnt(find_hold);
+  const Flow flow = parse_packet(packet, Direction::kToServer).flow;
+  const Hold* hold = find_hold(flow);
+  const std::optional<bpf::Target> target = hold != nullptr ? target_of(*hold) : std::nullopt;
+  if (!target) return false;
+  if (target->origin != Origin::kNone) return notes_.lead(flow, *target);
+  // Linux tells nobody in time if its NAT leads a datagram to an address that it cannot find.
+  const bool is_settled = flow.is_tcp() ? !hold->unconfirmed() : hold->attempt != Hold::Attempt::kSent;
+  const ServerRecord* last = is_settled || flow.is_tcp() ? nullptr : records_.last_learnt(bpf::port_of(flow));
+  if (notes_.leave_as_asked(flow, is_settled, last != nullptr && !is_there(*last)) >= kLedWithin)
+    unreached_.push_back(flow);
+  return true;
+}
+
+bool HostServers::take_learnt(FindHold find_hold) {
+  const std::vector<bpf::FlowNews> all = notes_.take_news();
+  for (const bpf::FlowNews& news : all) {
+    Hold* hold = find_hold(flow_of(news.flow));
+    if (hold == nullptr || !is_there(*hold)) continue;
+    news.is_displaced != 0 ? on_displaced(*hold, news) : bind(*hold, news.target);
+  }
+  return !all.empty();
+}
+
+// The host's own server needs no NAT, so its flows can go round that. A stray SYN ends nothing.
+void HostServers::on_displaced(Hold& hold, const bpf::FlowNews& news) {
+  const Flow& flow = hold.flow;
+  if (target_of(hold) == bpf::Target{} && (!flow.is_tcp() || news.target.server == flow.service)) {
+    bind(hold, {0, flow.service, Origin::kLearnt, true});
+    notes_.forget(flow);
+    tracked_.forget(flow);
+  } else if (!flow.is_tcp()) {
+    const std::optional<Duration> length = notes_.displaced_for(flow);
+    if (length) unreached_.push_back(flow);
+    if (length >= kDisplacedForGood) losses_[hold.id] = {flow, {}};
+  }
+}
+
+void HostServers::bind(Hold& hold, const bpf::Target& target) {
+  const bpf::PortKey port = bpf::port_of(hold.flow);
+  const ServerRecord* known = records_.find(port, hold.server_number);
+  if (known != nullptr && known->is_named()) return;  // The news was of the tuple's last flow.
+  const std::optional<ServerNumber> number =
+      number_of({.port = port, .target = target, .claim = known != nullptr ? known->claim : 0});
+  number ? hold.name_server(*number) : void(losses_[hold.id] = {hold.flow, {}});
+}
+
+void HostServers::recognise(Bytes reply, FindHold find_hold) {
+  const Packet first = parse_packet(reply, Direction::kToClient);
+  const Packet packet = datagram_begun_by(first, Direction::kToClient).value_or(first);
+  if (packet.kind != PacketKind::kTcp && packet.kind != PacketKind::kUdp) return;
+  const Flow& sent = packet.flow;
+  const bool is_local = notes_.is_local(bpf::port_of(sent));
+  const bpf::PortKey sender = bpf::server_key(sent.service, sent.is_tcp(), is_local);
+  const auto remind_if_its_own = [&](const Endpoint& service) {
+    const Hold* hold = find_hold({sent.client, service, sent.protocol});
+    const std::optional<bpf::Target> target = hold != nullptr ? target_of(*hold) : std::nullopt;
+    if (!target ||
+        sender != (target->origin != Origin::kNone ? server_of(*target, sent.is_tcp())
+                                                   : bpf::server_key(service, sent.is_tcp(), true)))
+      return false;
+    notes_.remind(std::array{FlowNotes::Led{hold->flow, *target}});
+    return true;
+  };
+  for (const bpf::PortKey& port : records_.ports_of(sender)) {
+    if (remind_if_its_own(port.end)) return;
+  }
+  for (const IpAddress& address : anycast_) {
+    if (remind_if_its_own({address, sent.service.port})) return;
+  }
+}
+
+std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find_hold, Time now) {
+  take_learnt(find_hold);
+  const Time asked_since = watch_.asked_since();
+  take_news();
+  tell_waiting(find_hold, asked_since);
+  records_.mend_file(now);
+  if (now - tidied_at_ >= kBetweenTidyings && !records_.empty()) {
+    tidied_at_ = now;
+    changed_ports_.set();
+    has_changes_ = true;
+  }
+  if (std::exchange(has_changes_, false)) visit_changed(holds);
+  std::vector<Flow> lost;
+  if (losses_.empty()) return lost;
+  absl::erase_if(losses_, [&](const auto& one) {
+    const auto& [flow, due] = one.second;
+    if (now < due) return false;
+    if (const Hold* hold = find_hold(flow); hold != nullptr && hold->id == one.first) lost.push_back(flow);
+    return true;
+  });
+  return lost;
+}
+
+void HostServers::take_news() {
+  const std::vector<TargetNews> all = watch_.take_news();
+  for (const TargetNews& news : all) {
+    silent_.erase(news.address);
+    if (news.kind == TargetNews::Kind::kGone) end_servers_at({news.address, news.last_seen});
+    if (news.kind != TargetNews::Kind::kSilent || !watched_.contains(news.address)) continue;
+    silent_[news.address] = clock_now();
+    records_.for_each([&](const ServerRecord& record) {
+      if (record.target.server.address == news.address) note_changed({&record.port, 1});
+    });
+  }
+  if (!all.empty()) forget_ended_containers();
+}
+
+// A backend's next container is the same server, restarted. A later claim may be the next container's.
+void HostServers::end_servers_at(const ReplacedTarget& target) {
+  note_changed(records_.change_each([&](ServerRecord& record) {
+    const bool outlives_it = record.target.origin == Origin::kSetting && record.port.is_tcp == 0;
+    record.is_gone |= record.is_away() && record.target.server.address == target.address &&
+                      record.targeted_at < target.last_seen && !outlives_it;
+  }));
+  ended_[target.address] = target.last_seen;
+  ends_due_ = {};
+}
+
+// The claims may not have been loaded yet.
+std::vector<ReplacedTarget> HostServers::take_replaced(Time now) {
+  constexpr Duration kAgainAfter = 50ms;
+  std::vector<ReplacedTarget> replaced;
+  if (ended_.empty() || now < ends_due_) return replaced;
+  ends_due_ = now + kAgainAfter;
+  for (const auto& [address, last_seen] : ended_) replaced.push_back({address, last_seen});
+  return replaced;
+}
+
+bool HostServers::is_outdated(const ClaimedTarget& claim) const {
+  return std::ranges::any_of(claim.targets, [&](const Endpoint& target) {
+    const auto ended = ended_.find(target.address);
+    return ended != ended_.end() && claim.targeted_at < ended->second;
+  });
+}
+
+void HostServers::forget_ended_containers() {
+  if (!ended_.empty() &&
+      std::ranges::any_of(named_.of_claims, [&](const auto& one) { return is_outdated(one.second); }))
+    return;
+  ended_.clear();
+  watch_.note_ends_taken();
+}
+
+void HostServers::list_watched() {
+  TargetWatch::Addresses addresses;
+  records_.for_each([&](const ServerRecord& record) {
+    if (record.is_away() && !record.is_gone) addresses.insert(record.target.server.address);
+  });
+  const auto add = [&](const Targets& targets) {
+    for (const Endpoint& target : targets) addresses.insert(target.address);
+  };
+  for (const auto& [service, targets] : named_.of_backends) add(targets);
+  for (const auto& [port, claim] : named_.of_claims) add(claim.targets);
+  if (addresses == watched_) return;
+  absl::erase_if(silent_, [&](const auto& one) { return !addresses.contains(one.first); });
+  watched_ = addresses;
+  watch_.watch(std::move(addresses));
+}
+
+void HostServers::note_changed(std::span<const bpf::PortKey> ports) {
+  for (const bpf::PortKey& port : ports) changed_ports_.set(port.end.port);
+  has_changes_ |= !ports.empty();
+}
+
+// It also frees the records that no hold names. A published port's last one stays, to show that it is not
+// there.
+void HostServers::visit_changed(std::span<const Hold> holds) {
+  absl::flat_hash_map<bpf::PortKey, std::bitset<kServerNumbers>> used;
+  for (const Hold& hold : holds) {
+    if (hold.id == HoldId::kNone || hold.server_number == kServerAsAsked ||
+        !changed_ports_[hold.flow.service.port] || hold.has_lost_server())
+      continue;
+    if (!is_there(hold)) note_absence(hold);
+    if (moved_ports_.contains(bpf::port_of(hold.flow))) notes_.forget(hold.flow);
+    if (hold.flow.is_tcp() || !losses_.contains(hold.id))
+      used[bpf::port_of(hold.flow)].set(hold.server_number);
+  }
+  records_.for_each([&](const ServerRecord& record) {
+    if (&record == records_.last_learnt(record.port)) used[record.port].set(record.number);
+  });
+  const auto is_unused = [&](const ServerRecord& record) {
+    return changed_ports_[record.port.end.port] && !used[record.port][record.number];
+  };
+  for (const bpf::PortKey& port : records_.erase_if(is_unused)) notes_.remove_port(port);
+  changed_ports_.reset();
+  moved_ports_.clear();
+  list_watched();
+}
+
+// A silent server may come back, so its UDP flows wait. A reset may make a client discard its server's last
+// words.
+void HostServers::note_absence(const Hold& hold) {
+  notes_.forget(hold.flow);
+  const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  if (!hold.flow.is_tcp() && record != nullptr && !record->is_gone) return;
+  const bool has_closed = hold.flow.is_tcp() && hold.server_fin;
+  losses_.try_emplace(hold.id, Loss{hold.flow, has_closed ? clock_now() + kOutageAllowed : Time{}});
+}
+
+}  // namespace ff

@@ -1,0 +1,116 @@
+// A connection names one server from its admission to its end, and its packets reach that server or none.
+// This chooses that server, has the kernel lead each packet there, and finds the connections whose server has
+// gone. It is the packet thread's.
+#pragma once
+
+#include <bitset>
+
+#include "control/config/config.h"
+#include "host/flow_notes.h"
+#include "host/machine_services.h"
+#include "host/server_records.h"
+#include "host/target_watch.h"
+#include "io/tracked_flows.h"
+
+namespace ff {
+
+class HostServers {
+ public:
+  using FindHold = absl::FunctionRef<Hold*(const Flow&)>;
+
+  HostServers(const Config& config, const BpfObject& programs, bpf::HostState& state);
+
+  // For an agent with new maps, before its programs are attached. `holds` are the records of its table.
+  void resume(const Config& config, std::span<Hold> holds);
+  void set_services(MachineServices services);
+  // A successor calls this first when it has taken over, and none of those below before that.
+  void name(const NamedTargets& named);
+
+  // See AgentPorts for these four.
+  std::optional<ServerNumber> choose(const Flow& flow, FindHold find_hold);
+  bool takes_next_connection(const Hold& hold, FindHold find_hold) const;
+  bool reaches(const Hold& hold);
+  bool is_for_former_player(const Flow& flow) const {
+    return notes_.forget(flow) || notes_.has_had_own_server(flow);
+  }
+
+  // Before a packet for a server is given to the kernel. False if it must not be.
+  bool prepare(Bytes packet, FindHold find_hold);
+  // Gives the holds the servers that the host's NAT has chosen. False if there was no news.
+  bool take_learnt(FindHold find_hold);
+  // Tells the kernel whose player a server's packet is for, if it is for one.
+  void recognise(Bytes reply, FindHold find_hold);
+
+  // Returns the connections that have lost their server.
+  std::vector<Flow> review(std::span<const Hold> holds, FindHold find_hold, Time now);
+  // The UDP flows whose last datagram has reached nobody, though a later one may.
+  std::vector<Flow> take_unreached() { return std::exchange(unreached_, {}); }
+  // Their claims must end. Each comes again until they have.
+  std::vector<ReplacedTarget> take_replaced(Time now);
+  // True once whenever look() should be called soon.
+  bool take_hurry() { return watch_.take_hurry(); }
+
+  // This one is for the thread that watches the network.
+  void look(const std::map<unsigned, Device>& devices);
+
+ private:
+  struct Loss {
+    Flow flow;
+    Time due;
+  };
+
+  void load();
+  const ClaimedTarget* claim_on(const bpf::PortKey& port) const;
+  std::optional<ServiceId> service_of(const bpf::PortKey& port) const;
+  std::optional<bpf::Target> target_among(const Targets& targets, const bpf::PortKey& port,
+                                          bpf::Origin origin) const;
+  std::optional<bpf::Target> target_of_backend(ServiceId service, const bpf::PortKey& port) const;
+  std::optional<ServerRecord> server_for_newcomers(const bpf::PortKey& port) const;
+  std::optional<ServerNumber> number_of(const ServerRecord& record);
+  std::optional<bpf::Target> target_of(const Hold& hold) const;
+  bool is_there(const ServerRecord& record) const;
+  bool is_there(const Hold& hold) const { return target_of(hold).has_value(); }
+  bool has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const;
+  void on_displaced(Hold& hold, const bpf::FlowNews& news);
+  void bind(Hold& hold, const bpf::Target& target);
+  bool is_outdated(const ClaimedTarget& claim) const;
+  void follow_names(ServerRecord& record) const;
+  void take_news();
+  void tell_waiting(FindHold find_hold, Time asked_since);
+  void end_servers_at(const ReplacedTarget& target);
+  void forget_ended_containers();
+  void list_watched();
+  void note_changed(std::span<const bpf::PortKey> ports);
+  void visit_changed(std::span<const Hold> holds);
+  void note_absence(const Hold& hold);
+
+  const std::filesystem::path state_dir_;
+  MachineServices services_;
+  NamedTargets named_;
+  ServerRecords records_{state_dir_};
+  FlowNotes notes_;
+  TrackedFlows tracked_;
+  TargetWatch watch_{state_dir_};
+  bool is_loaded_ = false;
+  bool is_named_ = false;
+
+  TargetWatch::Addresses watched_;
+  absl::flat_hash_map<IpAddress, Time> silent_;  // With the time of the verdict.
+  // When each container was last seen that has gone, until its claims have ended too.
+  absl::flat_hash_map<IpAddress, std::chrono::steady_clock::time_point> ended_;
+  std::bitset<UINT16_MAX + 1> changed_ports_;
+  absl::flat_hash_set<bpf::PortKey> moved_ports_;  // Some of their flows have a new target.
+  bool has_changes_ = false;
+  Time tidied_at_{};
+  absl::flat_hash_map<HoldId, Loss> losses_;
+  absl::flat_hash_map<HoldId, Loss> waiting_;  // When each first sent to its silent server.
+  Time asked_since_{};
+  std::vector<Flow> unreached_;
+  Time ends_due_{};
+
+  mutable std::mutex mutex_;  // For these two.
+  std::vector<IpAddress> anycast_;
+  absl::flat_hash_set<IpAddress> own_addresses_;
+};
+
+}  // namespace ff

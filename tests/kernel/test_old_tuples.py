@@ -1,0 +1,120 @@
+"""What the kernel, netfilter and the disk remember or forget of a flow gives it no other server."""
+
+import contextlib
+import socket
+import subprocess
+import tomllib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from echo_matches import TOLD, Match, Player, answers, at, claim, is_claimed, matches_lab
+from harness import PROGRAM, Lab, readable, wait_until
+from strict_host import HOST, TCP, UDP, V4, flush_conntrack, nat_rules, restart_agent
+
+BOX = "container 0 0"
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with matches_lab(tmp_path_factory.mktemp("tuples")) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def match(lab: Lab) -> Match:
+    return Match(lab, 3)
+
+
+def test_the_hosts_own_players_stay_when_their_port_is_published(lab: Lab, match: Match) -> None:
+    port = int(match.targets[0].split(":")[1])
+    players = [Player(lab, kind, port) for kind in (UDP, TCP)]
+    assert answers(players * 2) == {0}
+    with nat_rules(lab, f"meta l4proto {{ tcp, udp }} th dport {port} dnat ip to {match.targets[0]}"):
+        flush_conntrack(lab)
+        assert answers(players * 2) == {0}
+        assert answers([Player(lab, kind, port) for kind in (UDP, TCP)]) == {match.name}
+
+
+def test_a_connection_that_its_target_could_not_tell_apart_is_refused_after_a_restart(
+    lab: Lab, match: Match
+) -> None:
+    for port in (7430, 7431):
+        match.claim(port)
+    first = Player(lab, TCP, 7430, own_port=19_002)
+    restart_agent(lab)
+    assert first.ask() == match.name
+    assert Player(lab, TCP, 7431, own_port=19_002).ask() == TOLD
+    assert first.ask() == match.name
+
+
+def test_so_it_is_if_the_server_has_closed_its_half(lab: Lab) -> None:
+    for port in (7432, 7433):
+        claim(lab, port, at(2, 7432))
+    with lab.open(V4, place=BOX) as listener, lab.open(V4) as first:
+        listener.bind(("", 7432))
+        listener.listen()
+        first.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        first.bind(("", 19_003))
+        first.connect((lab.vips[V4], 7432))
+        with listener.accept()[0] as server:
+            server.shutdown(socket.SHUT_WR)
+            assert first.recv(1) == b""
+            assert Player(lab, TCP, 7433, own_port=19_003).ask() == TOLD
+            first.send(b"move")
+            assert server.recv(10) == b"move"
+
+
+def test_a_record_that_could_not_be_written_is_written_later(lab: Lab, match: Match) -> None:
+    config = Path(lab.backend(0, 0)["config"])
+    records = config.parent / tomllib.loads(config.read_text())["agent"]["state_dir"] / "servers"
+    match.claim(7434)
+    records.unlink(missing_ok=True)
+    records.mkdir()
+    player = Player(lab, TCP, 7434)
+    records.rmdir()
+    wait_until(records.exists, "the file is back")
+    restart_agent(lab)
+    assert player.ask() == match.name
+
+
+def test_nobody_joins_a_match_while_its_release_waits_for_etcd(lab: Lab, match: Match) -> None:
+    match.claim(7435)
+    player = Player(lab, UDP, 7435)
+    assert player.ask() == match.name
+    lab.do("membership_lag", site=0, lag_ms=700, for_ms=1000)
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(match.release, 7435)
+        wait_until(lambda: player.ask() == TOLD, "the release begins")
+        assert Player(lab, UDP, 7435).ask() == TOLD
+
+
+class ReachedTheNextServerError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ReachedTheNextServerError, reason="docs/known-issues.md")
+def test_known_issue_a_server_that_is_replaced_as_its_agent_stops_passes_on_no_player(lab: Lab) -> None:
+    """It has several tries, since each must fit into the 900 ms for which the kernel goes on alone."""
+    for port in range(7440, 7446):
+        with contextlib.ExitStack() as stack:
+            process = stack.enter_context(subprocess.Popen(["cat"], stdin=subprocess.PIPE))
+            first, following = (stack.enter_context(lab.open(V4, UDP, place=HOST)) for _ in range(2))
+            player = stack.enter_context(lab.connect(V4, UDP, port=port))
+            words = ["claim", port, "--config", lab.backend(0, 0)["config"], "--while", process.pid]
+            lab.start(HOST, PROGRAM, *words)
+            wait_until(lambda port=port: is_claimed(lab, port), "the claim")
+            first.bind(("", port))
+            for _ in range(30):
+                player.send(b"move")
+                first.sendto(*first.recvfrom(10))
+                player.recv(10)
+                readable([], 0.01)
+            with lab.frozen(lab.backend(0, 0)):
+                process.communicate()
+                first.close()
+                following.bind(("", port))
+                player.send(b"move")
+                if readable([following], 0.3):
+                    raise ReachedTheNextServerError
