@@ -20,3 +20,15 @@ greeting, before anything is saved. During a handover, packets wait for the whol
 **Tests.** The simulator handed over in one instant, so it could not see this. Its slices can now take time, while datagrams wait.
 With the fix taken out, `ASlowHandover.KeepsTheVotesThatItsInboxAskedFor` reports a second server. `CarriedVotes` sends random tables through pages, deposits,
 the ledger and the handover, and compares each field.
+
+## The upgrade from 0.5.0
+
+It restarts the agents one by one, and then the forwarders. Each trial ran once, from the real 0.5.0.
+
+| Trial | Result |
+|---|---|
+| `tests/upgrade/run`, a drill with 12 nodes | All 7,110 connections survived, and none was refused. |
+| `test_the_changelogs_upgrade`, with real sockets and BIRD, and a refused handover before each of 16 restarts | All 3,419 players went on. The slowest echo took 0.71 s. |
+| 300,600 connections, with [ballots from the future](ballots-from-the-future.md) that 0.5.0 had made | Each forwarder had every vote afterwards. A host died 12 s later, and all 211 of its TCP clients were reset within 2 s. |
+
+Kubernetes was not run. A waiting `agent --supervise` had its agent running 0.13 s after the old one had stopped.
