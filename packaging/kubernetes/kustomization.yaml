@@ -5,7 +5,7 @@ namespace: flowfabric
 images:
   - name: flowfabric
     newName: localhost/flowfabric
-    newTag: 0.5.0
+    newTag: 0.5.1
 
 resources:
   - namespace.yaml
