@@ -4,7 +4,7 @@
 
 **Cause.** `show route exported` lists what has passed the filter, and BGP can drop a route after that.
 
-**Fix.** A route counts only if its session's channel has a next hop, or the filter sets one. The first attempt looked for the filter's in `show route exported`, which does not show it; `show route export` does.
+**Fix.** A route counts only if its session's channel has a next hop, or the filter sets one. The first attempt looked for the filter's in `show route exported`, which does not show it; `show route export` does. The tester of the fix found that a link-local next hop alone must count too.
 
 **Cost.** One or two more questions to BIRD for each session.
 

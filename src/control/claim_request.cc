@@ -65,6 +65,21 @@ void read_process(std::map<std::string, std::string>& query, ClaimRequest& read)
   }
 }
 
+bool meets(PortRange range, const Service& service) {
+  return std::ranges::any_of(
+      service.ports, [&](PortRange one) { return one.first <= range.last && range.first <= one.last; });
+}
+
+// A forced change of the services may have taken a part of a claimed range.
+void drop_lost_ports(const Service& service, bool is_new, ClaimRequest& read) {
+  const auto is_lost = [&](ServicePort port) { return !has_port(service, port.port); };
+  const auto lost = std::ranges::find_if(read.ports, is_lost);
+  if (lost == read.ports.end()) return;
+  require(!is_new, fmt::format("the backend's service has no port {}", lost->port));
+  read.targets = read.targets_of(*std::ranges::find_if_not(read.ports, is_lost));
+  std::erase_if(read.ports, is_lost);
+}
+
 // With no `ports`, it is for any.
 ClaimRequest for_backend(ClaimRequest read, const Config& config, size_t position,
                          std::optional<PortRange> ports) {
@@ -87,7 +102,7 @@ ClaimRequest for_its_backend(const ClaimRequest& read, const Config& config, con
   const auto fits = [&](const BackendConfig& backend) {
     return backend.has_service && (name.empty() ? !backend.is_superseded : backend.name == name) &&
            (is_any ? config.settings.services[backend.service].placement == Placement::kClaimed
-                   : has_port(config.settings.services[backend.service], range.value_or(PortRange{}).first));
+                   : meets(range.value_or(PortRange{}), config.settings.services[backend.service]));
   };
   const auto fitting = std::ranges::count_if(config.backends, fits);
   require(!is_any || fitting > 0, R"(ports: "any" needs a backend whose service has placement = "claimed")");
@@ -167,22 +182,18 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");
   // Its claim has ended with the port.
-  if (read.release && !is_any && std::ranges::none_of(config.settings.services, [&](const Service& service) {
-        return std::ranges::any_of(service.ports, [&](PortRange one) {
-          return one.first <= range->last && range->first <= one.last;
-        });
-      }))
+  if (read.release && !is_any &&
+      std::ranges::none_of(config.settings.services, std::bind_front(meets, *range)))
     return read;
   read = for_its_backend(read, config, query["backend"], is_any ? std::nullopt : range, is_held);
   const Service& service = config.settings.services[config.backends[read.claimant.backend].service];
-  for (const ServicePort port : read.ports)
-    require(has_port(service, port.port), fmt::format("the backend's service has no port {}", port.port));
   for (const PortClash& clash : port_clashes(config))
     require(read.release || std::ranges::count(read.ports, clash.port) == 0, clash.problem);
   // The service may have lost an address family since the claim was made.
   const Service of_both_families{.addresses = {IpAddress::v4(0), IpAddress{}}};
   if (!query["target"].empty())
     read_targets(query["target"], config, is_held(read) ? of_both_families : service, read);
+  drop_lost_ports(service, !read.release && !is_held(read), read);
   return read;
 }
 

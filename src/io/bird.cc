@@ -110,7 +110,7 @@ std::string having_next_hops(const std::vector<std::vector<std::string>>& detail
   std::string channel;
   for (const std::vector<std::string>& line : details) {
     if (line.size() == 2 && line[0] == "Channel") channel = line[1];
-    if (line.size() < 4 || line[0] != "BGP" || line[2] != "hop:" || line[3] == "::") continue;
+    if (line.size() < 4 || line[0] != "BGP" || line[2] != "hop:" || line.back() == "::") continue;
     if (channel == "ipv4" || channel == "ipv6")
       condition += fmt::format(" || net.type = NET_IP{}", channel.back());
   }

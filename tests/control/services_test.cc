@@ -106,6 +106,10 @@ TEST(ServiceNumbers, StayThroughARename) {
   EXPECT_EQ(
       decode_services({"key", encode(ServiceRecord{.in_force = list}), EtcdRevision{1}}).in_force.services,
       list.services);
+  std::vector<Service> with_closed = list.services;
+  with_closed.push_back({.name = "closed"});
+  EXPECT_THAT(names_in(numbered(services_named({"closed", "chat"}), with_closed, 0)),
+              ElementsAre("-game", "chat", "closed"));
   ServiceList merged = services_named({"both"});
   merged.services[0].ports = {{1, 2}};
   EXPECT_THAT(names_in(numbered(merged, list.services, 0)), ElementsAre("-game", "-chat", "both"));
@@ -211,6 +215,8 @@ TEST(BackendsOfServices, OneOfTheNewNameTakesNoPlayersFromAnotherTarget) {
   next = with_services(next, renamed);
   EXPECT_TRUE(next.backends[0].is_superseded);
   EXPECT_NO_THROW(check_reload(running, next));
+  const ServiceRecord back{.in_force = numbered(services_named({"game"}), renamed.in_force.services, 0)};
+  EXPECT_FALSE(with_services(next, back).backends.back().is_superseded);
   ++next.backends.back().targets[0].port;
   EXPECT_THAT([&] { check_reload(running, next); }, ThrowsMessage<InputError>(HasSubstr("drain it")));
   EXPECT_NO_THROW(check_reload(running, next, {.drained_backends = {"b0"}}));
@@ -254,6 +260,19 @@ TEST(KeptServices, AreNotGivenUpForOlderOnes) {
   EXPECT_TRUE(restarted.take(entry({"game", "chat"}, 20)));
   EXPECT_TRUE(ServiceReader(config, false).take({}));
   EXPECT_FALSE(load_config(text, folder / "node.toml").settings.service_change.is_applied);
+}
+
+TEST_F(AppliedServicesTest, ARenameWaitsForTheHostsUpgrade) {
+  Node(forwarder()).join();
+  force({"game"});
+  run(etcd::Txn().put(KeySpace(agent()).host(0, "h0"), encode(Registration{agent().node})));
+  EXPECT_THAT([&] { apply_services(forwarder(), services_named({"arena"}), {}); },
+              ThrowsMessage<Refused>(HasSubstr("s0/h0 runs an earlier release")));
+}
+
+TEST(WholeHostsDrain, EndsWithAnUndrainOfTheLastRelease) {
+  const std::string left = encode(Overrides{{kWholeHost, {.draining = true}}});
+  EXPECT_THAT(decode_overrides({"key", left, EtcdRevision{1}}), testing::IsEmpty());
 }
 
 TEST_F(AppliedServicesTest, NothingChangesWithoutTheNodesConsent) {

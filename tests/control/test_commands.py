@@ -54,6 +54,7 @@ def test_a_port_leaves_its_claim_and_its_blocks_only_by_force(fabric: Fabric) ->
     apply(fabric, service("game", 7777), "--force")
     eventually(lambda: not fabric.stored("claim/"))
     assert fabric.post(AGENT, "/release?ports=7778&owner=first") == 200
+    assert "a closed game's name" in apply(fabric, service("racer", 7777), status=1)
     assert "racer (removed" in fabric.run("block", "list")
     assert "no service is named" in fabric.run("block", "add", PLAYER, "--service", "racer", status=2)
 
@@ -66,6 +67,16 @@ def test_a_claim_is_renewed_beside_a_new_service_with_the_same_ports(fabric: Fab
     assert fabric.post(AGENT, claim) == 200
     assert fabric.post(AGENT, claim.replace("first", "second")) == 400
     assert fabric.post(AGENT, claim.replace("claim", "release")) == 200
+
+
+def test_a_range_that_has_lost_a_port_is_renewed_and_released(fabric: Fabric) -> None:
+    apply(fabric, service("game", 7776, 7777))
+    assert fabric.post(AGENT, "/claim?ports=7776-7777&owner=first") == 200
+    apply(fabric, service("game", 7777), "--force")
+    eventually(lambda: len(fabric.stored("claim/")) == 1)
+    for verb in ("claim", "release"):
+        assert fabric.post(AGENT, f"/{verb}?ports=7776-7777&owner=first") == 200
+    assert not fabric.stored("claim/")
 
 
 def test_no_claim_slips_in_between_the_count_and_the_change(fabric: Fabric) -> None:

@@ -95,7 +95,7 @@ struct BackendConfig {
   std::string service_name{};
   // Or that service is removed, or not yet applied, and the backend takes nobody.
   bool has_service = true;
-  // It has a former name of its service, and another of the host's backends has a newer one.
+  // Its service was renamed, and a later backend of the host has another of its names.
   bool is_superseded = false;
 
   bool is_former() const { return !has_service || is_superseded; }
@@ -161,6 +161,9 @@ std::vector<Service> read_services(const TomlValue& tables);
 void find_services_of(std::span<BackendConfig> backends, const std::vector<Service>& services);
 // Whether it stands for a server of its service. Behind a TUN device, a superseded one's is its successor's.
 bool has_own_server(const Config& config, const BackendConfig& backend);
+
+// The backend that has its service in `next` would lead its UDP flows to another target.
+bool loses_its_target(const BackendConfig& old, const std::vector<BackendConfig>& next);
 
 // A service has one of the agent's ports.
 struct PortClash {

@@ -19,14 +19,14 @@ bool keeps_positions(const std::vector<BackendConfig>& before, const std::vector
   return std::ranges::mismatch(before, after, same).in1 == before.end();
 }
 
+}  // namespace
+
 bool loses_its_target(const BackendConfig& old, const std::vector<BackendConfig>& next) {
   return !old.targets.empty() && std::ranges::any_of(next, [&](const BackendConfig& one) {
     return !one.is_former() && one.service == old.service && !one.targets.empty() &&
            one.targets != old.targets;
   });
 }
-
-}  // namespace
 
 void check_reload(const Config& running, const Config& next, const OperatorsWord& word) {
   const std::optional<PanelTerms>& panels = word.panels;

@@ -59,7 +59,8 @@ bool seen_closed(const Survey& survey, const SurveyedHost& host, ServiceId servi
 
 // etcd knows nothing of health. A forwarder knows it by service, and the host's own agent by backend.
 bool known_to_fail(const Survey& survey, const SurveyedHost& host, const BackendRecord& backend) {
-  if (seen_closed(survey, host, backend.service)) return true;
+  // A weight of 0 closes the service too, but not to claims.
+  if (backend.weight > 0 && seen_closed(survey, host, backend.service)) return true;
   if (!host.status.contains("backends")) return false;
   return std::ranges::any_of(host.status["backends"], [&](const nlohmann::json& one) {
     return one["name"] == backend.name && one["healthy"] == false;

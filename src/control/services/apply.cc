@@ -95,7 +95,8 @@ AppliedServices compare(Earlier earlier, const ServiceList& wanted, const Servic
 }
 
 // The number of the service in force that `service` continues: under its name, or else under a new one. A
-// new name must have all of a service that is left out, and no part of any other.
+// new name must have all of a service that is left out, and no part of any other. A removed
+// service's name brings that one back, since hosts may still have its backends.
 std::optional<size_t> continued_by(const Service& service, const ServiceList& wanted,
                                    const std::vector<Service>& before) {
   std::vector<size_t> met;
@@ -103,8 +104,9 @@ std::optional<size_t> continued_by(const Service& service, const ServiceList& wa
     if (before[id].name == service.name && !before[id].addresses.empty()) return id;
     if (overlap(before[id], service)) met.push_back(id);
   }
-  const bool is_renamed =
-      met.size() == 1 && covers(service, before[met[0]]) && !find_named(wanted.services, before[met[0]].name);
+  const bool is_renamed = met.size() == 1 && find_named(before, service.name).value_or(met[0]) == met[0] &&
+                          covers(service, before[met[0]]) &&
+                          !find_named(wanted.services, before[met[0]].name);
   return is_renamed ? std::optional(met[0]) : std::nullopt;
 }
 
@@ -121,6 +123,7 @@ class Application {
     const std::shared_ptr<const Membership> membership = Mirror(config_, stored).snapshot();
     require_free_addresses(wanted, *membership, config_.etcd);
     const FabricRecord fabric = decode_fabric(stored.find(keys_.fabric()));
+    store_.set_sites(fabric.sites);
     record_ = decode_services(stored.find(keys_.services()), Proposal::kNames);
     const Earlier earlier = earlier_services(fabric, stored.find(keys_.services()));
     const bool may_run_out = earlier.services.size() + wanted.services.size() > kMaxServices;
@@ -129,6 +132,8 @@ class Application {
 
     if (next.services != record_.in_force.services) {
       const ServiceHarms harms(earlier.services, next.services);
+      if (!options_.force && !compare(earlier, wanted, next).renamed.empty()) require_upgraded_hosts(stored);
+      if (!options_.force) require_no_revival(earlier.services, next.services);
       spare_names_and_blocks(harms, next);
       propose(next, options_.force ? ProposalStep::kForcing : ProposalStep::kAsking);
       if (!options_.force && (!record_.is_applied() || harms.may_reach_hosts()))
@@ -204,6 +209,29 @@ class Application {
   void withdraw() {
     record_.proposed = {};
     write();
+  }
+
+  // It would look like a rename, but the closed game's backends would get the players.
+  void require_no_revival(const std::vector<Service>& before, const std::vector<Service>& after) {
+    for (size_t back = 0; back < before.size(); ++back) {
+      for (size_t gone = 0; before[back].addresses.empty() && gone < before.size(); ++gone) {
+        if (!before[gone].addresses.empty() && after[gone].addresses.empty() &&
+            after[back].name == before[back].name && covers(after[back], before[gone]))
+          refuse(
+              fmt::format("{} is a closed game's name, whose backends would take the place of those of {} "
+                          "(--force overrules this)",
+                          after[back].name, before[gone].name));
+      }
+    }
+  }
+
+  void require_upgraded_hosts(const etcd::Outcome& stored) {
+    for (const etcd::Entry& entry : stored.entries) {
+      if (keys_.meaning_of(entry.key).kind == KeySpace::Kind::kHost &&
+          !decode_registration(entry, 0).follows_renames)
+        refuse(keys_.name_of_host(entry.key) +
+               " runs an earlier release, whose backends would not follow a rename (--force overrules this)");
+    }
   }
 
   // The hosts judge their connections and claims, and the command what is in etcd. Returns the condition that
