@@ -14,4 +14,4 @@ Refusing a rename would have been less code, but the manual offers it.
 
 **Cost.** The record of services and a host's registration have optional new fields. Replacing one game by another on the same ports is now a rename, so the old backends serve until they are drained or superseded. Giving a former name to another service needs `--force`. Agents of 0.5.0 know no former names, so a rename is refused while one is registered.
 
-**Test.** The first three of `tests/control/test_commands.py`, `ServiceNumbers.StayThroughARename` and `EachFieldOfAService.HarmsNoClaimUnlessItsHostHasObjected`.
+**Test.** `test_a_rename_keeps_backends_claims_and_blocks`, `test_no_claim_slips_in_between_the_count_and_the_change`, `test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target`, `ServiceNumbers.StayThroughARename` and `EachFieldOfAService.HarmsNoClaimUnlessItsHostHasObjected`.

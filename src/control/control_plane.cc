@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <numeric>
 #include <set>
 
 #include "control/admin/admin.h"
@@ -99,6 +100,19 @@ struct ControlPlane::Parts {
       agent.end_udp_flows(backend, fresh);
     }
     ended_claims = claimed().ended;
+  }
+
+  void end_flows_of_displaced_backends(Agent& agent) {
+    const std::vector<BackendConfig>& backends = config_in_force->backends;
+    for (size_t at = 0; at < backends.size(); ++at) {
+      // Only as it is superseded. A later change of the target is that of their one server.
+      if (!backends[at].is_superseded || !superseded.insert(at).second ||
+          !loses_its_target(backends[at], backends))
+        continue;
+      std::vector<uint16_t> ports(UINT16_MAX);
+      std::iota(ports.begin(), ports.end(), 1);
+      agent.end_udp_flows(static_cast<uint16_t>(at), ports);
+    }
   }
 
   void serve_claim(const AdminRequest& request, const AdminServer::Reply& reply) {
@@ -289,6 +303,7 @@ struct ControlPlane::Parts {
   std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
   ClaimedPorts first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   PortsByBackend ended_claims;
+  std::set<size_t> superseded;
   ClaimBook::Progress claims_progress;
   SocketDrops socket_drops;
   std::optional<NamedTargets> targets;
@@ -378,6 +393,7 @@ void ControlPlane::update(Agent& agent, Time now) {
     }
     parts_->targets = add_servers(backends, config(), parts_->claimed());
     agent.set_backends(std::move(backends));
+    parts_->end_flows_of_displaced_backends(agent);
     parts_->end_flows_of_ended_claims(agent);
   }
   note_claims_read(agent);

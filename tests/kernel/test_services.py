@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 import threading
+import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -187,3 +188,27 @@ def test_connected_sockets_outlive_their_services_first_address(tmp_path: Path) 
             100,
         )
         play()
+
+
+def test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path) as lab, lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server:
+        file, address = Path(lab.backend(1, 0)["config"]), lab.backend(1, 0)["address"]
+
+        def reload(text: str) -> None:
+            file.write_text(text)
+            lab.run(HOST, PROGRAM, "config", "reload", file)
+            lab.status(lab.backend(1, 0))  # The packet thread answers only once it has the new file.
+
+        text = file.read_text().replace("[[backend]]\n", f'[[backend]]\ntarget = "{address}:7199"\n')
+        reload(text)
+        for name in (tomllib.loads(text)["service"][0]["name"], "arena"):
+            apply(lab, service(name, [lab.vips[AF_INET]], CHAT_PORT))
+        server.bind(("", 7199))
+        with lab.connect(AF_INET, SOCK_DGRAM, port=CHAT_PORT) as player:
+            player.send(b"join")
+            assert server.recv(9) == b"join"
+            lab.do("backend_drain", site=1, backend=0)
+            wait_until(lambda: lab.status(lab.backend(1, 0))["draining"], "the host drains")
+            reload(text + f'[[backend]]\nname = "new"\nservice = "arena"\ntarget = "{address}:7000"\n')
+            with pytest.raises(ConnectionRefusedError):
+                exchange(player)
