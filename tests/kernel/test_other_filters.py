@@ -59,10 +59,10 @@ def test_known_issue_players_outlast_a_tcx_hook_that_passes_everything(lab: Lab)
     with players(lab) as sockets:
         if (link := lab.inside(HOST, add_passing_hook)) < 0:
             pytest.skip("tcx needs Linux 6.6")
-        readable(sockets, 5)
+        told = readable(sockets, 5)
         os.close(link)
         with nobody_ended():
-            for player in sockets:
+            for player in told or sockets:
                 exchange(player)
 
 
@@ -73,9 +73,9 @@ def test_known_issue_players_outlast_a_stall_behind_an_earlier_ingress_filter(la
     restart_agent(lab, script)
     with players(lab) as sockets:
         with lab.frozen(lab.backend(1, 0)):
-            readable(sockets, 4)
+            told = readable(sockets, 4)
         with nobody_ended():
-            for player in sockets:
+            for player in told or sockets:
                 exchange(player)
 
 

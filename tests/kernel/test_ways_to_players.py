@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from socket import AF_INET, AF_PACKET, SOCK_DGRAM, htons, inet_aton, socket
@@ -113,8 +114,12 @@ def test_known_issue_a_player_who_comes_as_a_source_check_begins_is_answered_in_
     """Its next probe is a second away. It then takes a second to be sure, and waits for another."""
     with player_at(lab, "203.0.113.7") as player:
         wait_for_probe(lab)
-        with at_switch(lab, [HOST], no_anycast_source(lab)), served_or_refused():
-            exchange(player)
+        began_at = time.monotonic()  # The host's timers go on while the running clock stands still.
+        with at_switch(lab, [HOST], no_anycast_source(lab)):
+            with served_or_refused():
+                exchange(player)
+            if time.monotonic() - began_at > 2:
+                raise SilenceError
 
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/some-exits-filtered.toml")
