@@ -19,6 +19,6 @@ The other faults come from devices, routes, filters and Linux's own verdict on a
 | Raise the fault only if no other player passes | Strays would still close an idle host. |
 | Confirm with a packet of the agent's own | A scan of the ports would find one that nobody uses and that is masqueraded, and close the host. |
 
-**Cost.** A host whose NAT does masquerade all players no longer closes itself. Its connections last as long as netfilter remembers them. Two tests demanded the faults, and now demand that the players are served.
+**Cost.** A host whose NAT does masquerade all players no longer closes itself. Its connections last as long as netfilter remembers them. The same holds for the UDP flows of a spread port, as the tester of this fix showed, and that is a known issue. Two tests demanded the faults, and now demand that the players are served.
 
 **Test.** `tests/kernel/test_strays.py`.

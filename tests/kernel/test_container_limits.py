@@ -8,13 +8,17 @@ import time
 from collections.abc import Iterator
 
 import pytest
-from echo_matches import Match, Player, claim, matches_lab
+from echo_matches import TOLD, Match, Player, claim, matches_lab
 from harness import ECHO_PORT, Lab, readable
 from one_host import SilenceError, firewall
-from strict_host import HOST, PORTS, TCP, restart_agent, shell
+from strict_host import HOST, PORTS, TCP, UDP, flush_conntrack, nat_rules, restart_agent, shell
 
 
 class PassedError(Exception):
+    pass
+
+
+class WrongEndError(Exception):
     pass
 
 
@@ -78,3 +82,16 @@ def test_known_issue_a_new_device_loses_nothing_when_it_gets_the_agents_filter(l
         device = json.loads(shell(lab, f"ip -json -statistics link show new{number}"))[0]
         if device["stats64"]["tx"]["packets"] < sent:
             raise LostPacketError
+
+
+@pytest.mark.xfail(strict=True, raises=WrongEndError, reason="docs/known-issues.md")
+def test_known_issue_a_spread_ports_udp_flow_outlives_the_nats_memory(lab: Lab) -> None:
+    Match(lab, 4)
+    choices = f"0: 172.17.0.2 . {ECHO_PORT}, 1: 172.17.0.4 . {ECHO_PORT}"
+    with nat_rules(lab, f"udp dport 7451 dnat ip to numgen inc mod 2 map {{ {choices} }}"):
+        player = Player(lab, UDP, 7451)
+        assert player.ask() != TOLD
+        for _ in range(4):
+            flush_conntrack(lab)
+            if player.ask() == TOLD:
+                raise WrongEndError
