@@ -8,4 +8,4 @@
 
 **Cost.** One or two more questions to BIRD for each session.
 
-**Test.** `ExportWatchTest.ARouteCountsOnlyWithANextHop`.
+**Test.** `ExportWatchTest.ARouteCountsOnlyWithANextHop` and `ALinkLocalNextHopIsEnough`.

@@ -142,6 +142,28 @@ TEST_F(ExportWatchTest, ARouteCountsOnlyWithANextHop) {
   EXPECT_TRUE(comes_to_say(watch, ""));
 }
 
+TEST_F(ExportWatchTest, ALinkLocalNextHopIsEnough) {
+  ASSERT_EQ(std::system("ip link add e1 up type veth peer name e2 && ip link set e2 up && "
+                        "ip address add fe80::1/64 dev e1 nodad && ip address add fe80::2/64 dev e2 nodad"),
+            0);
+  const auto file = [](int own, int other, const char* more) {
+    return fmt::format(R"(router id 10.0.0.{0};
+protocol device {{}}
+protocol static {{ ipv6; route 2001:db8::{0}/128 blackhole; }}
+protocol bgp {{
+  local fe80::{0} as {0}; neighbor fe80::{1} as {1}; interface "e{0}"; strict bind; {2}
+  ipv6 {{ import none; export all; }};
+}})",
+                       own, other, more);
+  };
+  config_.settings.services[0].addresses.erase(config_.settings.services[0].addresses.begin());
+  router_.emplace(folder_ / "router.ctl", file(2, 1, "passive;"));
+  bird_.emplace(folder_ / "bird.ctl", file(1, 2, "connect delay time 1; connect retry time 1;"));
+  config_.settings.services[0].addresses.push_back(IpAddress::parse("2001:db8::7").value());
+  ExportWatch watch(config_);
+  EXPECT_TRUE(comes_to_say(watch, "no route for 2001:db8::7"));
+}
+
 TEST_F(ExportWatchTest, ARouteForANeighbouringPrefixDoesNotCount) {
   config_.settings.services.push_back({.addresses = {IpAddress::parse("198.51.101.1").value()}});
   start_router();
