@@ -61,6 +61,7 @@ void Agent::set_backends(std::vector<LocalBackend> backends) {
 
 void Agent::set_fault(std::string_view /*reason*/) {}
 void Agent::set_recorded_addresses(const std::vector<IpAddress>& /*addresses*/) {}
+void Agent::recall_blocks(const std::shared_ptr<const Blocks>& /*blocks*/) {}
 void Agent::on_lost_resets() {}
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 Hold* Agent::find_hold(const Flow& /*flow*/) { return nullptr; }

@@ -8,6 +8,7 @@
 
 namespace ff::lab::sim {
 
+// NOLINTNEXTLINE(misc-multiple-inheritance): AgentPorts has defaults, but no state.
 class Host final : public Process, private AgentPorts {
  public:
   // `index` is the position among all the fabric's hosts.

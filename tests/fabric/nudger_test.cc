@@ -33,6 +33,7 @@ struct Window {
   bool asks;
 };
 
+// NOLINTNEXTLINE(misc-multiple-inheritance): AgentPorts has defaults, but no state.
 class NudgerTest : public testing::Test, AgentPorts {
  protected:
   NudgerTest() {

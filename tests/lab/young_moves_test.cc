@@ -249,7 +249,8 @@ class YoungMoves : AgentPorts {
                    node_.settings,
                    {.owner = node_.self.id, .fenced_at = kStart + kFenceAfter, .minimums_read = true}};
   Deposits deposits_{node_, table_};
-  Gate gate_{node_, *this, table_, deposits_};
+  LastBeat last_beat_{table_.header(), node_.clocks};
+  Gate gate_{node_, *this, table_, deposits_, last_beat_};
   Nudger nudger_{node_, *this, table_, gate_.lent, gate_.tcp.young_clients};
   msg::View view_{};  // NOLINT(bugprone-throw-keyword-missing): its "exceptions" are nodes.
   std::vector<Connection> connections_{kConnections};

@@ -21,6 +21,7 @@ namespace {
 
 constexpr NodeId kOwner{7};
 
+// NOLINTNEXTLINE(misc-multiple-inheritance): AgentPorts has defaults, but no state.
 class TableFileTest : public testing::Test, AgentPorts {
  protected:
   TableFileTest() {
