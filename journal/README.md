@@ -39,6 +39,7 @@ Entries from before 0.5.0 use these names:
 - [A reused port hung on its server's TIME_WAIT](time-wait.md) (0.4.0)
 - [The two usual designs, built and drilled beside ours](usual-designs.md) (0.1.0)
 - [The wait at connect](wait-at-connect.md) (0.1.0)
+- [A Fast Open request was read twice](fast-open-twice.md) (0.5.1)
 
 ## Choosing a server
 
@@ -99,6 +100,9 @@ Entries from before 0.5.0 use these names:
 - [A probe reset clients that waited on a SYN cookie](syn-cookies.md) (0.4.0)
 - [Clients that an ingress cannot see](unseen-clients.md) (0.3.0)
 - [Why a dead host is waited for](waiting-for-dead-hosts.md) (0.1.0)
+- [A silent client with 0 in its window was never reset](probe-at-zero.md) (0.5.1)
+- [A NAT dropped the probes of a lost site's youngest clients](probe-behind-a-nat.md) (0.5.1)
+- [A slow forwarder forgot to tell silent UDP clients](slow-forwarders-errors.md) (0.5.1)
 
 ## UDP flows
 
@@ -122,6 +126,15 @@ Entries from before 0.5.0 use these names:
 - [A UDP flow keeps its order across the kernel and user space](order-across-paths.md) (0.5.0)
 - [A site's loss after UDP churn made the live flows' resets late](resets-after-udp-churn.md) (0.4.0)
 - [The host sends a UDP flow's refusal](the-host-refuses.md) (0.2.0)
+- [A blocked network's flood gave its other players a second server](blocked-flows-expired.md) (0.5.1)
+- [A client that the router left at a cut-off site reached a second server](client-at-a-silent-site.md) (0.5.1)
+- [A client that ignored its errors reached a second server](closed-port-moved-its-clients.md) (0.5.1)
+- [A datagram came twice across a relay's restart](copies-across-a-relays-restart.md) (0.5.1)
+- [With threads, short datagrams overtook fragmented ones](fragments-and-threads.md) (0.5.1)
+- [A short reply overtakes a long one at an exit](long-replies-by-forwarder.md) (0.5.1)
+- [New datagrams overtook old ones after an agent's pause](order-after-a-pause.md) (0.5.1)
+- [A phone that moved while its agent restarted was told that its server was gone](phones-and-absent-agents.md) (0.5.1)
+- [A datagram ended with another player's bytes](stale-fragments.md) (0.5.1)
 
 ## Splits and overlapping faults
 
@@ -193,6 +206,12 @@ Entries from before 0.5.0 use these names:
 - [A flood defence that no middlebox can misread](syn-floods.md) (0.3.0)
 - [Three times capacity, and the refusals after a site's loss](three-times-capacity.md) (0.5.0)
 - [A burst of UDP flows that stopped all opening](udp-bursts.md) (0.4.0)
+- [A fabric with few hosts refused players while half empty](capacity-and-few-hosts.md) (0.5.1)
+- [One small site made every site refuse players](capacity-of-the-smallest-site.md) (0.5.1)
+- [A UDP flood made its own networks familiar](flood-became-familiar.md) (0.5.1)
+- [A full table made open connections late](late-beside-a-full-table.md) (0.5.1)
+- [In a flood, a lost site's players counted as strangers](lost-sites-networks.md) (0.5.1)
+- [A long UDP flood made a forwarder forget its players' networks](networks-forgotten-in-a-flood.md) (0.5.1)
 
 ## Restarts and recovery
 
@@ -224,6 +243,20 @@ Entries from before 0.5.0 use these names:
 - [A table that must stay on a disk is written by another thread](table-on-a-disk.md) (0.5.0)
 - [A copied table took its original's place](table-owner.md) (0.3.0)
 - [A restart read every witness on the machine](witnesses-at-a-restart.md) (0.4.0)
+- [An agent with no witness ended its UDP flows after 15 s away](absence-without-a-witness.md) (0.5.1)
+- [A backup that had the witness too was trusted](backup-with-its-witness.md) (0.5.1)
+- [Deposits came back with ballots from the future](ballots-from-the-future.md) (0.5.1)
+- [Clearing `/dev/shm` made the next restart reset everybody](cleared-shared-memory.md) (0.5.1)
+- [A damaged ledger read as whole](damaged-ledger.md) (0.5.1)
+- [A forwarder that restarted without etcd sent on no replies](exits-without-etcd.md) (0.5.1)
+- [Forwarders that had all restarted without etcd dropped every fragmented datagram](fragments-without-etcd.md) (0.5.1)
+- [In a fabric that had grown from one site, restarts without etcd reset a host's players](grown-fabric-without-etcd.md) (0.5.1)
+- [A forwarder on btrfs or ZFS kept no ledger](ledger-on-btrfs.md) (0.5.1)
+- [An older table was trusted after 200 ms of silence](older-table-after-silence.md) (0.5.1)
+- [A past quorum reset live connections](past-quorum.md) (0.5.1)
+- [A rolled-back move of `state_dir` was trusted](rolled-back-move.md) (0.5.1)
+- [Three slips in the agent's files](table-saved-out-of-turn.md) (0.5.1)
+- [Votes of ended connections stayed for over 25 minutes](votes-that-stayed.md) (0.5.1)
 
 ## Handovers and upgrades
 
@@ -240,6 +273,10 @@ Entries from before 0.5.0 use these names:
 - [Planned restarts](planned-restart.md) (0.1.0)
 - [Formats that changed under one number](unnumbered-formats.md) (0.4.0)
 - [Two steps of the upgrade that reset every player](upgrade-steps.md) (0.4.0), superseded by [The upgrade from 0.4.0](upgrade-to-0.5.md)
+- [A forwarder's handover forgot votes](handover-forgot-votes.md) (0.5.1)
+- [A hung successor withdrew the running forwarder's route](hung-successor-and-the-route.md) (0.5.1)
+- [A successor with a mistyped uplink reset its host's players](successor-with-another-uplink.md) (0.5.1)
+- [Any local user could keep a node from handing over](taken-handover-socket.md) (0.5.1)
 
 ## Membership and etcd
 
@@ -277,6 +314,24 @@ Entries from before 0.5.0 use these names:
 - [A host leases ports ahead](leased-ports.md) (0.5.0)
 - [A live match lost its confirmed claim](lost-claims.md) (0.3.0)
 - [Untrue answers to claims and releases](untrue-answers-to-claims.md) (0.3.0)
+- [A claim on a removed port could not be released](claim-on-removed-port.md) (0.5.1)
+- [A restarted agent gave up its claims on the word of a restored etcd](claims-and-a-restored-etcd.md) (0.5.1)
+- [A claim that failed took effect all the same](claims-before-etcds-answer.md) (0.5.1)
+- [A lapsed claim was forgotten while it had players](forgotten-lapsed-claim.md) (0.5.1)
+- [A GameServer kept an address that its pod had lost](game-server-kept-its-address.md) (0.5.1)
+- [A killed container kept its successor's claim alive](killed-sharer-of-a-claim.md) (0.5.1)
+- [A leased port did not rest after a lapse](lapsed-port-did-not-rest.md) (0.5.1)
+- [A lapsed claim's dead target went on taking new players](lapsed-target-stayed.md) (0.5.1)
+- [The next container passed for a killed one](next-container-same-numbers.md) (0.5.1)
+- [Two running pods showed one address](pod-kept-a-stale-address.md) (0.5.1)
+- [A restart undid a confirmed release](release-undone-by-a-restart.md) (0.5.1)
+- [A rename or a moved port voided claims](renamed-claims.md) (0.5.1)
+- [A retired host's claims stayed in force](retired-hosts-claims.md) (0.5.1)
+- [A deleted pod's players reached the pod that got its address](reused-pod-address.md) (0.5.1)
+- [A rollout deleted a host's working agent](rollout-removed-a-working-agent.md) (0.5.1)
+- [A server id opened flows on another's claimed port](server-id-beside-a-claim.md) (0.5.1)
+- [A claim outlived its time after its agent's stall](stall-counted-twice.md) (0.5.1)
+- [A restarted agent confirmed another host's port](stored-claim-vouched-for.md) (0.5.1)
 
 ## The kernel path and routers
 
@@ -293,6 +348,8 @@ Entries from before 0.5.0 use these names:
 - [A removed announcement, and a second agent's filter](removed-announcement.md) (0.3.0)
 - [A short way through the host](routine-packets.md) (0.5.0)
 - [XDP, and a source port for each flow](xdp-and-source-ports.md) (0.3.0)
+- [A route with no next hop counted as announced](bird-next-hop.md) (0.5.1)
+- [A host did not notice the death of its only exit](own-exit-dies.md) (0.5.1)
 
 ## The game host's network
 
@@ -315,6 +372,20 @@ Entries from before 0.5.0 use these names:
 - [A container's network that vanished closed its host](vanishing-bridges.md) (0.4.0)
 - [Hosts on a VLAN or a bridge](vlan-and-bridge-uplinks.md) (0.3.0)
 - [A wildcard UDP server's flows are never `established`](wildcard-and-firewall.md) (0.4.0)
+- [New flows moved open TCP connections to another container](burst-moved-tcp.md) (0.5.1)
+- [A killed container's players reached the next match](crashed-containers-players.md) (0.5.1)
+- [A disk that had been full lost the targets at a later restart](full-disk-lost-targets.md) (0.5.1)
+- [A player who joined during a release moved on to the next match](joined-during-a-release.md) (0.5.1)
+- [A claim with one family's target gave the other family's players to another server](one-familys-target.md) (0.5.1)
+- [Flows moved from the host's own server to a newly published container](own-server-then-published.md) (0.5.1)
+- [A released server's datagrams reached the next match's player](released-server-still-spoke.md) (0.5.1)
+- [After a restart, open TCP connections took their port's new target](restart-lost-tcp-targets.md) (0.5.1)
+- [A client that kept its port was sent to the last match](returning-clients-old-server.md) (0.5.1)
+- [A new match's first players got an error after its claim was granted](reused-address-refused.md) (0.5.1)
+- [A hold names its server](server-records.md) (0.5.1)
+- [A container with a bandwidth limit lost its players' datagrams](slow-arp-answers.md) (0.5.1)
+- [A new TCP connection reset an open one at the same target](twin-connection.md) (0.5.1)
+- [A container that vanished at its agent's restart hung its players](vanished-during-a-restart.md) (0.5.1)
 
 ## Operating a fabric
 
@@ -338,6 +409,24 @@ Entries from before 0.5.0 use these names:
 - [Seeing the whole fabric](top.md) (0.5.0)
 - [Three faults under a real systemd](under-systemd.md) (0.5.0)
 - [`why` missed a retired host's players](why-after-retirement.md) (0.3.0)
+- [The runbook's way back from a lost etcd left the agents dead](beginning-anew.md) (0.5.1)
+- [A block of 190 s reset idle TCP connections](blocked-idle-tcp.md) (0.5.1)
+- [`backend add` gave a drained host new players](drained-host-new-backend.md) (0.5.1)
+- [A change of a service's first address hung UDP players](first-address.md) (0.5.1)
+- [A `udp_goodbye` with a line feed could not be applied](goodbye-line-feed.md) (0.5.1)
+- [`site remove` took some hosts' only exit](last-exit-site.md) (0.5.1)
+- [Each new agent let an address pass its limit](limit-after-restart.md) (0.5.1)
+- [A moved port sent open UDP flows to a second server](moved-port.md) (0.5.1)
+- [A new place for the id ended every open UDP flow](new-id-place.md) (0.5.1)
+- [`config reload` confirmed a file that the node never read](reload-of-a-copy.md) (0.5.1)
+- [A reload confirmed a new `copies`, and ignored it](reloaded-copies.md) (0.5.1)
+- [A removal and a drain together left no backend](removal-races-drain.md) (0.5.1)
+- [A change of the services made renewals fail](renewal-after-apply.md) (0.5.1)
+- [A lone restored member of etcd was asked for the services](services-of-a-stray-member.md) (0.5.1)
+- [`site add` ended the operator's own drains](site-add-drains.md) (0.5.1)
+- [`site retire` erased the drains and weights of the site's hosts](site-retire-drains.md) (0.5.1)
+- [A closed game's backend took a live game's players](stale-backend.md) (0.5.1)
+- [`status` said yes once a service's last host had died](status-without-backend.md) (0.5.1)
 
 ## Security
 
@@ -348,6 +437,13 @@ Entries from before 0.5.0 use these names:
 - [A container could read the key from the handover socket](handover-strangers.md) (0.3.0)
 - [An etcd without TLS drew only a warning](plain-etcd.md) (0.3.0)
 - [A key for each sealer](sealer-keys.md) (0.3.0)
+- [Refusals amplified a flood 7.6 times](answers-to-forged-packets.md) (0.5.1)
+- [A usual list of blocks gave every forwarder a false fault](blocked-trials.md) (0.5.1)
+- [An agent that restarted without etcd forgot the blocks](blocks-without-etcd.md) (0.5.1)
+- [A pod stayed public after its annotation was removed](pod-stayed-public.md) (0.5.1)
+- [A rename lifted a service's blocks](renamed-blocks.md) (0.5.1)
+- [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
+- [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
 
 ## Speed and memory
 
@@ -373,6 +469,8 @@ Entries from before 0.5.0 use these names:
 - [The waits for memory](speed.md) (0.1.0)
 - [Long rests for a crowd](wake-ups.md) (0.5.0)
 - [Where a packet's time goes on the wire](wire-speed.md) (0.2.0)
+- [The benchmark counted echoes as changed packets](benchmark-counts.md) (0.5.1)
+- [What the fixes of 0.5.1 cost in speed](cost-of-0.5.1.md) (0.5.1)
 
 ## Runs at scale
 
@@ -417,6 +515,7 @@ Entries from before 0.5.0 use these names:
 - [A known issue could hide a regression, and a broken test could pass for one](bounded-known-issues.md) (0.4.0)
 - [A shorter CI, and two cores](ci-time.md) (0.3.0)
 - [A review of the code's design](code-review.md) (0.1.0)
+- [Why the control plane's tests failed by chance](control-by-chance.md) (0.5.0)
 - [Twins of the drills in virtual time](drill-twins.md) (0.5.0)
 - [The drills that failed by chance, run again](drills-by-chance.md) (0.4.0)
 - [Fuzzers that fail by chance](fuzzing-by-chance.md) (0.5.0)
@@ -429,3 +528,4 @@ Entries from before 0.5.0 use these names:
 - [A quicker build](quick-build.md) (0.5.0)
 - [Reading the code against the standards](standards-reading.md) (0.1.0)
 - [The test of tunnels failed by chance](tunnel-test-route.md) (0.4.0)
+- [The tests that 0.5.1 changed](review-of-0.5.1-tests.md) (0.5.1)

@@ -1,0 +1,20 @@
+# What the fixes of 0.5.1 cost in speed
+
+9e3cd3aa (0.5.0) and d34f7017 took turns on an otherwise idle virtual machine of 32 AMD EPYC cores, three times each:
+
+    build/flowfabric-bench engine --millions 1
+    bench/kernel.py --echoes-only --rounds 1
+
+| Median (range) | 0.5.0 | With the fixes |
+|---|---|---|
+| A packet in the engine, ns | 94.2 (88.4 to 95.0) | 99.9 (95.1 to 107.0) |
+| Its authentication, which did not change, ns | 37.2 (36.2 to 37.7) | 38.2 (37.3 to 39.8) |
+| A round trip on the kernel path, µs | 140 (135 to 140) | 135 (133 to 139) |
+| CPU for that round trip, µs | 108.2 (106.1 to 109.0) | 106.8 (106.4 to 107.7) |
+| Echoes a second on the kernel path, thousands | 232 (180 to 242) | 231 (229 to 232) |
+| Echoes a second in user space, thousands | 45.3 (43.8 to 47.1) | 42.9 (34.4 to 47.2) |
+
+The engine is 6% slower, of which the unchanged authentication suggests that half is noise. The kernel path shows no change.
+
+The fixes were timed together, and not one by one. Not timed: the opening of connections, which now hashes each record of the ledger, and
+ports that lead to containers.
