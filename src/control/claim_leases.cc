@@ -20,7 +20,7 @@ constexpr const char* kLeaseIsOnItsWay = "etcd or the forwarders have yet to con
 }  // namespace
 
 PortLeases::PortLeases(const std::shared_ptr<const Config>& config, ClaimRecord self, std::mutex& mutex,
-                       const HeldClaims& claims)
+                       HeldClaims& claims)
     : config_(config), self_(std::move(self)), mutex_(mutex), claims_(claims), shortage_(kLeaseIsOnItsWay) {}
 
 void PortLeases::start() {
@@ -139,10 +139,28 @@ std::vector<ServicePort> PortLeases::choose_free(Store& store, ServiceId service
   for (; chosen.size() < count && !free.empty(); free.pop_back()) {
     if (!is_no_use(free.back())) chosen.push_back({service, free.back()});
   }
-  if (chosen.empty())
-    throw std::runtime_error(
-        fmt::format("every port of service {:?} is taken", config_->settings.services.at(service).name));
-  return chosen;
+  if (!chosen.empty()) return chosen;
+  end_lapsed_claims(service);
+  throw std::runtime_error(
+      fmt::format("every port of service {:?} is taken", config_->settings.services.at(service).name));
+}
+
+// They may still have players, so they make way only for servers that wait, oldest first. Their ports are
+// free once the book has ended their flows.
+void PortLeases::end_lapsed_claims(ServiceId service) {
+  std::vector<HeldClaim*> lapsed;
+  size_t coming = spare_ports(service).size();
+  for (auto& [port, held] : claims_) {
+    if (port.service != service || !held.is_dormant || has(port)) continue;
+    if (held.has_lapsed()) lapsed.push_back(&held);
+    coming += !held.has_lapsed() && !held.is_leased ? 1 : 0;
+  }
+  std::ranges::sort(lapsed, {}, &HeldClaim::ends);
+  for (HeldClaim* held : lapsed) {
+    if (coming++ >= lacking_[service]) break;
+    held->ends = HeldClaim::kEnded;
+    held->is_leased = false;  // It has had its rest.
+  }
 }
 
 // A lease is in the file before it is in etcd, so that it is never left there.

@@ -16,7 +16,7 @@ namespace ff {
 class PortLeases {
  public:
   PortLeases(const std::shared_ptr<const Config>& config, ClaimRecord self, std::mutex& mutex,
-             const HeldClaims& claims);
+             HeldClaims& claims);
 
   // Once the book has its file.
   void start();
@@ -43,6 +43,7 @@ class PortLeases {
   bool fits(ServicePort port) const;
   void balance(Store& store, ServiceId service);
   std::vector<ServicePort> choose_free(Store& store, ServiceId service, size_t count);
+  void end_lapsed_claims(ServiceId service);
   void lease(Store& store, const std::vector<ServicePort>& ports);
   void release_unheld(Store& store);
   void load();
@@ -52,7 +53,7 @@ class PortLeases {
   const ClaimRecord self_;
   const std::filesystem::path path_ = config_->agent.state_dir / "leases.json";
   std::mutex& mutex_;
-  const HeldClaims& claims_;
+  HeldClaims& claims_;
   std::map<ServicePort, Lease> leases_;
   std::map<ServiceId, size_t> lacking_;  // How many servers wait, for each service that has been asked for.
   std::map<ServiceId, std::vector<uint16_t>> free_;  // As etcd last had them.

@@ -147,6 +147,7 @@ def test_the_udp_players_of_a_lapsed_claim_go_on_until_its_server_has_left(
     if end == "exit":
         server.kill()
         assert_within(1, lambda: "7777" not in fabric.get(EAST, "/claims"))
+        eventually(lambda: has_ended_one_flow(fabric), patience_s=5)
     else:
         assert fabric.post(EAST, end) == 200
     assert not reaches_a_server(fabric, 5000)

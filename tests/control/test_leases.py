@@ -110,6 +110,22 @@ def test_a_claim_that_lapses_keeps_its_players_and_its_port_rests(
     assert not reaches_a_server(fabric, 5000)
 
 
+def test_the_oldest_lapsed_claim_makes_way_when_no_port_is_free(
+    files: Fabric, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fabric = start(files, "20000-20001")
+    for port in (20001, 20000):
+        aim_at(monkeypatch, port)
+        assert fabric.post(EAST, f"/claim?ports={port}&owner=old") == 200
+        fabric.play(5000)
+        assert fabric.post(EAST, f"/claim?ports={port}&owner=old&ttl_s=1") == 200
+        eventually(lambda: not states(fabric))
+    assert claim_any(fabric, "next") == 20001
+    assert_goes_on(fabric, 5000)
+    aim_at(monkeypatch, 20001)
+    assert not reaches_a_server(fabric, 5000)
+
+
 def test_a_damaged_book_gives_out_no_port_that_may_have_a_match(files: Fabric) -> None:
     fabric = start(files, "20000-20999")
     port = claim_any(fabric, "match")
