@@ -1,0 +1,8 @@
+# A refusal just after a claim's 200 did not come again
+
+A review of claims once saw a player refused just after a 200, during a handover. It was never traced.
+
+Six servers claimed, got a UDP and a TCP player at once, and released, side by side, while their agent handed over every second. Version 0.5.0 served all 1,948 players through 43 handovers,
+and the new book all 1,990 through 42. By reading, a successor loads the claims' file before it reads a packet, and a claim is in that file before its 200.
+
+So nothing was changed, and the cause is unknown. The step `claim_in_a_handover` of `tests/kernel/test_random_claims.py` fails on such a refusal.
