@@ -59,6 +59,7 @@ std::vector<ServicePort> PortLeases::find_spare(ServiceId service, size_t count,
   });
   found.resize(std::min(found.size(), count));
   lacking_[service] = count - found.size();
+  asked_at_[service] = Clock::now();
   is_asked_ = true;
   asked_.notify_one();
   return found;
@@ -148,6 +149,7 @@ std::vector<ServicePort> PortLeases::choose_free(Store& store, ServiceId service
 // They may still have players, so they make way only for servers that wait, oldest first. Their ports are
 // free once the book has ended their flows.
 void PortLeases::end_lapsed_claims(ServiceId service) {
+  if (Clock::now() - asked_at_[service] > kBetweenBalances) return;
   std::vector<HeldClaim*> lapsed;
   size_t coming = spare_ports(service).size();
   for (auto& [port, held] : claims_) {

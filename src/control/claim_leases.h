@@ -57,6 +57,7 @@ class PortLeases {
   std::map<ServicePort, Lease> leases_;
   std::map<ServiceId, size_t> lacking_;  // How many servers wait, for each service that has been asked for.
   std::map<ServiceId, std::vector<uint16_t>> free_;  // As etcd last had them.
+  std::map<ServiceId, Clock::time_point> asked_at_;
   std::string shortage_;
   std::condition_variable_any asked_;
   bool is_asked_ = false;
