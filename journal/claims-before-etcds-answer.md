@@ -23,3 +23,6 @@ If the disk fills between the two writes, a predecessor's flows have ended thoug
 `claims.json` has one more column. Older files load as they are.
 
 **Tests.** `tests/control/test_claim_outcomes.py`, and `tests/kernel/test_random_claims.py` for the targets.
+
+That file's seeded test fails on 0.5.0 at its tenth step. With the book and the records of servers it passed 10,100 steps of 24 seeds, 4,100 of them on a draft of those records.
+It does not yet draw fixed client ports, full maps, reloads or changes of the services, and does not judge how soon a player is told.
