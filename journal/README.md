@@ -277,6 +277,7 @@ Entries from before 0.5.0 use these names:
 - [A hung successor withdrew the running forwarder's route](hung-successor-and-the-route.md) (0.5.1)
 - [A successor with a mistyped uplink reset its host's players](successor-with-another-uplink.md) (0.5.1)
 - [Any local user could keep a node from handing over](taken-handover-socket.md) (0.5.1)
+- [A refusal just after a claim's 200 did not come again](refusal-after-a-claim-in-a-handover.md) (0.5.1)
 
 ## Membership and etcd
 
@@ -332,6 +333,7 @@ Entries from before 0.5.0 use these names:
 - [A server id opened flows on another's claimed port](server-id-beside-a-claim.md) (0.5.1)
 - [A claim outlived its time after its agent's stall](stall-counted-twice.md) (0.5.1)
 - [A restarted agent confirmed another host's port](stored-claim-vouched-for.md) (0.5.1)
+- [A host never got back the ports of lapsed claims](lapsed-ports-never-returned.md) (0.5.1)
 
 ## The kernel path and routers
 
