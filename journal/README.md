@@ -334,6 +334,7 @@ Entries from before 0.5.0 use these names:
 - [A claim outlived its time after its agent's stall](stall-counted-twice.md) (0.5.1)
 - [A restarted agent confirmed another host's port](stored-claim-vouched-for.md) (0.5.1)
 - [A host never got back the ports of lapsed claims](lapsed-ports-never-returned.md) (0.5.1)
+- [A restarted container's claim ended after its 200](repeated-claim.md) (0.5.1)
 
 ## The kernel path and routers
 
@@ -388,6 +389,8 @@ Entries from before 0.5.0 use these names:
 - [A container with a bandwidth limit lost its players' datagrams](slow-arp-answers.md) (0.5.1)
 - [A new TCP connection reset an open one at the same target](twin-connection.md) (0.5.1)
 - [A container that vanished at its agent's restart hung its players](vanished-during-a-restart.md) (0.5.1)
+- [A renumbered container's UDP players hung for 30 s](renumbered-container.md) (0.5.1)
+- [A vanished container's listener ignored its reset](stale-reset-of-a-vanished-server.md) (0.5.1)
 
 ## Operating a fabric
 
@@ -429,6 +432,8 @@ Entries from before 0.5.0 use these names:
 - [`site retire` erased the drains and weights of the site's hosts](site-retire-drains.md) (0.5.1)
 - [A closed game's backend took a live game's players](stale-backend.md) (0.5.1)
 - [`status` said yes once a service's last host had died](status-without-backend.md) (0.5.1)
+- [A UDP client that knocks before the claim stays refused](early-udp-client.md) (0.5.1)
+- [A new hardware address ended a live container](new-hardware-address.md) (0.5.1)
 
 ## Security
 

@@ -42,14 +42,8 @@ A TCP client that reconnects from one port within 20 s is now refused if the por
 - A masqueraded flow is tied to its server only by a packet that did not wait for ARP.
 - A server on the host that is replaced at the same port with no claim still [passes for a restart](replaced-servers.md).
 
-## Regressions that are open
+## Regressions
 
-The tester of this change found five cases that 0.5.0 served. The change stays, since they end, refuse or delay players, where the old bugs led them to another match. The cures are untried.
+The tester of this change found five cases that 0.5.0 served. Four have entries: [a restarted container's claim](repeated-claim.md), [an early UDP client](early-udp-client.md), [a new hardware address](new-hardware-address.md) and [a renumbered container](renumbered-container.md).
 
-| Case | Cause | Likely cure |
-|---|---|---|
-| A container is replaced at its address, and claims again with the same owner before the agent has noticed. It gets a 200, and the claim then ends. | The request counts as a renewal, which leaves `targeted_at` alone. | Have the watch look before such a renewal is answered. `targeted_at` is part of a record's identity, so refreshing it at each renewal would fill the port's 62 records. |
-| A live container changes its hardware address, and loses its players and claims. | `TargetWatch::on_answer` calls it gone though its device is the same. | Take the new address if the device is the same. |
-| A container moves to another IP address and serves newcomers there. Its old UDP players hang for 30 s. | `still_sends` counts all the device's packets. | Count packets by their source address, in the kernel. |
-| The upgrade ends the players of a masquerading published port. | Probably `resume` notes every flow with no record as answered by the host's own server. | Set `was_answered` only if the host has a socket at that port. |
-| A UDP client knocks before its port's claim names a target, and gets errors for as long as it retries. | Its hold stays with the host's closed port. | Choose again for a flow that has only ever drawn errors. |
+The fifth is a known issue: the upgrade ends the players of a masquerading published port. Their holds name no target, and `resume` notes every such flow as answered by the host's own server. An untried cure is to bind a displaced flow if netfilter has seen a reply to it. Looking for a socket on the host would not do, since that server may have ended while the agent was away.

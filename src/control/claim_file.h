@@ -33,6 +33,7 @@ struct HeldClaim {
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
   Targets targets{};
   Clock::time_point targeted_at{};
+  Clock::time_point target_repeated_at{};  // By a renewal, which may be the next container's.
   bool is_leased = false;  // Its port is one of the host's leases, and stays in etcd when it ends.
   std::optional<Clock::time_point> rests_until{};  // Once such a claim has ended.
   // Tells its server from others. It stays through renewals, new targets, and that server's claim after a

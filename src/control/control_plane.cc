@@ -447,6 +447,11 @@ void ControlPlane::note_replaced(const ReplacedTarget& target) {
   });
 }
 
+std::vector<IpAddress> ControlPlane::take_repeated_targets() {
+  const bool has_book = parts_->claimed().version != 0;
+  return has_book ? parts_->claims->take_repeated_targets() : std::vector<IpAddress>{};
+}
+
 void ControlPlane::note_new() { parts_->registry.note_new(); }
 
 void ControlPlane::note_heard(Revision revision) { parts_->registry.note_heard(revision); }

@@ -75,6 +75,8 @@ class ControlPlane {
   void note_claims_read(const Agent& agent);
   // A pod's address may go to another pod before the API server has said that the first has gone.
   void note_replaced(const ReplacedTarget& target);
+  // See ClaimBook.
+  std::vector<IpAddress> take_repeated_targets();
   // At each pass of a node that a quorum of sites has yet to know.
   void note_new();
   // Before a forwarder is registered: the newest revision that it has heard the fabric speak of.

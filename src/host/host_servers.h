@@ -47,6 +47,7 @@ class HostServers {
   std::vector<Flow> take_unreached() { return std::exchange(unreached_, {}); }
   // Their claims must end. Each comes again until they have.
   std::vector<ReplacedTarget> take_replaced(Time now);
+  void ask_soon(const IpAddress& target) { watch_.ask_soon(target); }
   // True once whenever look() should be called soon.
   bool take_hurry() { return watch_.take_hurry(); }
 

@@ -37,6 +37,12 @@ void TargetWatch::expect(const IpAddress& address) {
   is_in_hurry_ = true;
 }
 
+void TargetWatch::ask_soon(const IpAddress& address) {
+  const std::scoped_lock lock(mutex_);
+  due_.insert(address);
+  is_in_hurry_ = true;
+}
+
 std::vector<TargetNews> TargetWatch::take_news() {
   if (!has_news_) return {};
   const std::scoped_lock lock(mutex_);
@@ -79,7 +85,11 @@ void TargetWatch::take_wishes() {
     if (found == servers_.end()) continue;
     Server& server = found->second;
     if (std::exchange(server.told, std::nullopt) == TargetNews::Kind::kSilent) server.unanswered = 0;
-    if (server.unanswered == 0) server.asked_at = {};
+    due_.insert(address);
+  }
+  for (const IpAddress& address : std::exchange(due_, {})) {
+    const auto found = servers_.find(address);
+    if (found != servers_.end() && found->second.unanswered == 0) found->second.asked_at = {};
   }
 }
 
@@ -90,7 +100,14 @@ void TargetWatch::on_answer(const NeighbourAnswer& answer) {
   Station& station = server.station;
   if (answer.hardware_address) {
     const unsigned link = find_link(station, *answer.hardware_address);
-    if (station.is_known && *answer.hardware_address != station.hardware_address) {
+    const bool is_another = station.is_known && *answer.hardware_address != station.hardware_address;
+    // A link may also lead to a bridge with several containers, so the new address must be its end's own.
+    if (is_another && link != 0 && link == station.link &&
+        netlink_.find_peers_hardware_address(link) == answer.hardware_address) {
+      station.hardware_address = *answer.hardware_address;
+      is_saved_ = false;
+      netlink_.forget_neighbour(station.device, station.address);
+    } else if (is_another) {
       // A proxy may answer too. So the first one must have missed a question, and a container yields only to
       // another.
       server.has_rival = true;
@@ -136,7 +153,8 @@ void TargetWatch::judge(Server& server, Time now) {
       return tell(server, TargetNews::Kind::kAnswers);
     }
   }
-  if (still_sends(server) && now - server.answered_at < kSlowestAnswer) server.silent_since = server.asked_at;
+  if (still_sends(server) && now - server.answered_at < kSlowestAnswer && !answers_elsewhere(server))
+    server.silent_since = server.asked_at;
   if (server.unanswered >= kFewestUnansweredCalls &&
       server.asked_at - server.silent_since >= kTargetSilentFor)
     tell(server, TargetNews::Kind::kSilent);
@@ -149,6 +167,15 @@ bool TargetWatch::still_sends(Server& server) {
       station.link != 0 ? netlink_.find_guest_link(station.link) : std::nullopt;
   if (!link || (station.link != station.device && link->bridge != station.device)) return false;
   return std::exchange(server.received, link->received) != link->received && server.unanswered > 1;
+}
+
+// Its container has answered a later question for another address, so no queue holds its answers up.
+bool TargetWatch::answers_elsewhere(const Server& server) const {
+  return std::ranges::any_of(servers_, [&](const auto& one) {
+    const auto& [address, other] = one;
+    return other.station.link == server.station.link && address.is_v4() == server.station.address.is_v4() &&
+           other.seen_at > server.seen_at + kBetweenCalls;
+  });
 }
 
 // One whose route has gone with it is still asked on its last link. One behind a gateway cannot be asked.

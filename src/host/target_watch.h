@@ -39,7 +39,8 @@ class TargetWatch {
   void watch(Addresses addresses);
   // A claim vouches for it, so its silence so far does not count.
   void expect(const IpAddress& address);
-  // True once after either has given look() something to do.
+  void ask_soon(const IpAddress& address);
+  // True once after one of these has given look() something to do.
   bool take_hurry() { return std::exchange(is_in_hurry_, false); }
   std::vector<TargetNews> take_news();
   // Every target has been asked since then, and the news has the answers that came at once.
@@ -74,6 +75,7 @@ class TargetWatch {
   unsigned find_link(const Station& station, const HardwareAddress& hardware_address);
   void judge(Server& server, Time now);
   bool still_sends(Server& server);
+  bool answers_elsewhere(const Server& server) const;
   void ask(Server& server, const std::map<unsigned, Device>& devices, Time now);
   void note_gone(Server& server);
   void tell(Server& server, TargetNews::Kind kind);
@@ -90,6 +92,7 @@ class TargetWatch {
   std::mutex mutex_;
   std::optional<Addresses> wanted_;
   Addresses expected_;
+  Addresses due_;
   std::vector<TargetNews> news_;
   std::atomic<Time> asked_since_{};
   std::atomic<bool> has_news_ = false;

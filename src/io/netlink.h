@@ -102,6 +102,8 @@ class Netlink {
   // 0 unless the device is a bridge that has heard this hardware address.
   unsigned find_bridge_port(unsigned device, const std::array<uint8_t, 6>& hardware_address);
   std::optional<GuestLink> find_guest_link(unsigned device);
+  // That of the other end of a pair of devices, if it is in another namespace.
+  std::optional<std::array<uint8_t, 6>> find_peers_hardware_address(unsigned device);
   // Those that IP packets meet, in their order.
   std::vector<TcFilter> list_egress_filters(unsigned device);
   // The bits that any policy rule looks for in a mark.

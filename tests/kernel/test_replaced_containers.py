@@ -119,3 +119,16 @@ def test_one_whose_arp_answers_are_held_up_loses_nothing(lab: Lab) -> None:
             assert steady.recv(10) == b"%d" % number
             rest(0.05)
     assert answers([udp, tcp]) == {match.name}
+
+
+def test_a_listener_is_told_though_the_next_agent_has_missed_its_servers_last_bytes(lab: Lab) -> None:
+    match = Match(lab, 31)
+    match.claim(7431)
+    tcp = Player(lab, TCP, 7431)
+    let_nodes_look()
+    assert answers([tcp] * 5) == {match.name}
+    lab.take_agent_away(0, 0, 500)
+    shell(lab, f"ip link set {match.link} nomaster")
+    wait_for_agent(lab)
+    with pytest.raises(ConnectionResetError):
+        tcp.socket.recv(1)

@@ -206,6 +206,8 @@ void GateExpiry::end_vanished(const Flow& flow) {
   Hold* hold = lent_.refreshed(table_.find(node_.hasher.key(flow)));
   if (hold == nullptr || !hold->open() || hold->connecting()) return;
   node_.notifier.reset_unheard(flow, hold->server_next);
+  // After a restart that number may be stale. A client that ignores it answers a probe, and is reset then.
+  if (hold->lagging) node_.notifier.probe(flow, hold->isns(), Counter::kProbeKeepalive);
   abort(*hold);
 }
 

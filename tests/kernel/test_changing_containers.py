@@ -1,0 +1,109 @@
+"""A container comes late, restarts or changes its addresses, and no player suffers more than it must."""
+
+from collections.abc import Iterator
+
+import pytest
+from echo_matches import TOLD, Match, Player, answers, claim, is_claimed, matches_lab
+from harness import ECHO_PORT, Lab, let_nodes_look, wait_until
+from strict_host import HOST, TCP, UDP, V4, nat_rules, restart_agent, shell
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with matches_lab(tmp_path_factory.mktemp("changing")) as running:
+        yield running
+
+
+def change(match: Match, commands: str) -> None:
+    match.lab.run(HOST, "nsenter", "-t", match.server.pid, "-n", "sh", "-ec", commands)
+
+
+def test_a_restarted_container_keeps_the_claim_that_it_has_repeated(lab: Lab) -> None:
+    crashed = Match(lab, 21)
+    crashed.claim(7421)
+    player = Player(lab, UDP, 7421)
+    assert player.ask() == crashed.name
+    let_nodes_look()
+    shell(lab, f"ip link set {crashed.link} down; ip link set {crashed.link} name lingering")
+    crashed.claim(7421)  # Before the agent can have heard the next one.
+    restarted = Match(lab, 21)
+    wait_until(lambda: Player(lab, UDP, 7421).ask() == restarted.name, "it serves", patience_s=10)
+    assert is_claimed(lab, 7421)
+    assert player.ask() == TOLD
+
+
+class UnservedError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=UnservedError, reason="docs/known-issues.md")
+def test_known_issue_an_early_client_is_let_in_unless_a_server_has_heard_it(lab: Lab) -> None:
+    match = Match(lab, 22)
+    claim(lab, 7423, [], f"--owner={match.name}")
+    let_nodes_look()
+    heard, *early = (Player(lab, UDP, port) for port in (7422, 7422, 7423))
+    assert answers([heard, *early]) == {TOLD}
+    with lab.open(V4, UDP, place=HOST) as listener:
+        listener.bind(("", 7422))
+        for _ in range(5):
+            heard.socket.send(b"move")
+            assert listener.recv(10) in (b"who", b"move")
+    assert heard.ask() == TOLD
+    match.claim(7422)
+    match.claim(7423)
+    assert heard.ask() == TOLD
+    if answers(early) != {match.name}:
+        raise UnservedError
+
+
+def test_a_new_hardware_address_ends_nothing(lab: Lab) -> None:
+    match = Match(lab, 24)
+    match.claim(7424)
+    players = [Player(lab, kind, 7424) for kind in (TCP, UDP)]
+    assert answers(players) == {match.name}
+    let_nodes_look()
+    before = shell(lab, "ip neighbour show 172.17.0.24").split("lladdr")[1].split()[0]
+    change(match, "ip link set eth0 address 02:42:00:00:09:09")
+    wait_until(lambda: before not in shell(lab, "ip neighbour show 172.17.0.24"), "the agent notices")
+    let_nodes_look()
+    assert answers([*players, Player(lab, UDP, 7424)]) == {match.name}
+
+
+def test_players_of_a_former_address_are_told_while_newcomers_play(lab: Lab) -> None:
+    match = Match(lab, 25)
+    with nat_rules(lab, f"udp dport 7425 dnat ip to {match.targets[0]}"):
+        old = Player(lab, UDP, 7425)
+        assert answers([old] * 2) == {match.name}
+    let_nodes_look()
+    change(match, "sysctl -q net.ipv4.conf.eth0.promote_secondaries=1; ip a add 172.17.0.26/24 dev eth0")
+    with nat_rules(lab, f"udp dport 7425 dnat ip to 172.17.0.26:{ECHO_PORT}"):
+        newcomer = Player(lab, UDP, 7425)
+        change(match, "ip address delete 172.17.0.25/24 dev eth0")
+
+        def is_told() -> bool:
+            assert newcomer.ask() == match.name
+            try:
+                old.socket.send(b"move")
+            except ConnectionRefusedError:
+                return True
+            return False
+
+        wait_until(is_told, "an error", patience_s=10)
+
+
+class EndedError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues.md")
+def test_known_issue_a_masqueraded_flow_with_no_target_outlives_a_restart(lab: Lab) -> None:
+    """Its only datagram waits for ARP, which leaves its hold as 0.5.0 leaves all such holds."""
+    match = Match(lab, 27)
+    shell(lab, "nft add rule inet docker out ip daddr 172.17.0.27 masquerade; ip neighbour flush dev docker0")
+    with nat_rules(lab, f"udp dport 7427 dnat ip to {match.targets[0]}"):
+        player = Player(lab, UDP, 7427)
+        player.socket.send(b"join")
+        assert player.socket.recv(10) == b"join"
+        restart_agent(lab)
+        if player.ask() == TOLD:
+            raise EndedError
