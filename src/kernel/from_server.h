@@ -162,9 +162,8 @@ inline long check_marked_route(__sk_buff* skb, Hand& hand) {
   return fit > 0 ? long{BPF_FIB_LKUP_RET_FRAG_NEEDED} : fit;
 }
 
-// For a packet that may be a container's, after choosing(). A datagram that is too long for its way out, as
-// when a bridge has joined its fragments, goes to the agent to be split. The host sees to any other such
-// packet.
+// For a packet that may be a container's, after choosing(). A datagram or its fragment that is too long for
+// its way out goes to the agent to be split. The host sees to any other such packet.
 [[gnu::noinline]] static inline void routing(__sk_buff* skb, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   Turn& turn = hand.turn;
@@ -172,8 +171,7 @@ inline long check_marked_route(__sk_buff* skb, Hand& hand) {
   if (turn.step == Step::kTracked && hand.has_ends) showing(skb, hand);
   if (turn.step == Step::kTracked) {
     const long found = turn.mark != 0 ? check_marked_route(skb, hand) : find_route(skb, hand);
-    const bool is_whole_datagram = !packet.is_tcp() && !packet.is_error && !packet.is_fragment;
-    if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED && is_whole_datagram) {
+    if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED && !packet.is_tcp() && !packet.is_error) {
       turn.device = 0;
     } else if (found != BPF_FIB_LKUP_RET_SUCCESS && found != BPF_FIB_LKUP_RET_NO_NEIGH) {
       turn.step = Step::kNone;

@@ -25,6 +25,13 @@ void seal(std::vector<uint8_t>& packet, uint8_t next_header) {
 
 }  // namespace
 
+bool is_plain_udp(Bytes packet) {
+  const headers::IpLayer ip = headers::read_ip(packet);
+  const size_t fragment_header = !ip.v4 && ip.is_fragment() ? headers::kFragmentBytes : 0;
+  return ip.valid && ip.protocol == headers::kUdp &&
+         ip.header_bytes == headers::ip_bytes(ip.v4) + fragment_header;
+}
+
 void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)> send) {
   if (packet.size() <= kLeastMtu) {
     send(packet);
@@ -32,13 +39,16 @@ void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)>
   }
   const headers::IpLayer ip = headers::read_ip(packet);
   const Bytes message = packet.subspan(ip.header_bytes);
-  const size_t header_bytes = ip.header_bytes + (ip.v4 ? 0 : headers::kFragmentBytes);
+  const size_t kept_bytes = ip.v4 ? ip.header_bytes : headers::kIpv6Bytes;
+  const size_t header_bytes = kept_bytes + (ip.v4 ? 0 : headers::kFragmentBytes);
+  if (ip.is_fragment()) id = ip.fragment_id;
   std::array<uint8_t, kLeastMtu> out{};
-  std::ranges::copy(packet.first(ip.header_bytes), out.begin());
+  std::ranges::copy(packet.first(kept_bytes), out.begin());
 
-  for (size_t offset = 0; offset < message.size(); offset += kPieceBytes) {
-    const Bytes piece = message.subspan(offset, std::min(kPieceBytes, message.size() - offset));
-    const bool more = offset + piece.size() < message.size();
+  for (size_t done = 0; done < message.size(); done += kPieceBytes) {
+    const Bytes piece = message.subspan(done, std::min(kPieceBytes, message.size() - done));
+    const size_t offset = ip.fragment_offset + done;
+    const bool more = ip.more_fragments || done + piece.size() < message.size();
     if (ip.v4) {
       store_be(&out[2], static_cast<uint16_t>(header_bytes + piece.size()));
       store_be(&out[4], static_cast<uint16_t>(id));
@@ -46,9 +56,8 @@ void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)>
       headers::seal_ipv4_header(MutableBytes(out).first(header_bytes));
     } else {
       store_be(&out[4], static_cast<uint16_t>(headers::kFragmentBytes + piece.size()));
-      out[ip.protocol_at] = headers::kFragment;
-      store_be(&out[ip.header_bytes],
-               uint64_t{ip.protocol} << 56 | uint64_t{offset + (more ? 1 : 0)} << 32 | id);
+      out[kNextHeaderAt] = headers::kFragment;
+      store_be(&out[kept_bytes], uint64_t{ip.protocol} << 56 | uint64_t{offset + (more ? 1 : 0)} << 32 | id);
     }
     std::ranges::copy(piece, &out[header_bytes]);
     send(Bytes(out).first(header_bytes + piece.size()));

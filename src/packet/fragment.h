@@ -11,7 +11,11 @@
 
 namespace ff {
 
-// Calls `send` with the packet itself if it fits IPv6's least MTU, and otherwise with each fragment.
+// Whether it is such a datagram, or a fragment of one.
+bool is_plain_udp(Bytes packet);
+
+// Calls `send` with the packet itself if it fits IPv6's least MTU, and otherwise with each fragment. A packet
+// that is a fragment already keeps its own id.
 void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)> send);
 
 // The UDP datagram that a fragment begins, with no payload.

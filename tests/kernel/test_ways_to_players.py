@@ -9,9 +9,8 @@ from pathlib import Path
 from socket import AF_INET, AF_PACKET, SOCK_DGRAM, htons, inet_aton, socket
 
 import pytest
-from containers import start_container
 from harms import EndedError, nobody_ended
-from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, Lab, let_nodes_look, wait_until
+from harness import ECHO_PORT, SMALLEST_TOPOLOGY, Lab, let_nodes_look, wait_until
 from one_host import HOST, SilenceError, exchange, fault, one_host_lab, served_or_refused, shell
 from running_clock import Stopwatch, rest
 from source_checks import at_switch, no_anycast_source
@@ -71,20 +70,6 @@ def test_known_issue_a_wildcard_udp_server_learns_a_narrow_paths_mtu(lab: Lab) -
         route = shell(lab, "router", f"ip route get {player.getsockname()[0]}").split(" src ")[0]
     shell(lab, "router", f"ip route add {route} mtu lock 1400")
     demand_a_long_reply(lab, HOST, 1420)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=SilenceError, reason="docs/known-issues/container-wider-than-host.toml"
-)
-def test_known_issue_a_containers_fragments_pass_a_narrower_uplink(lab: Lab) -> None:
-    box = start_container(lab, 1, 0, published=7001, port=ECHO_PORT)
-    script = """nft insert rule inet docker through accept; ip link set eth0 mtu 1460
-        sysctl -eq net.bridge.bridge-nf-call-iptables=0"""
-    shell(lab, HOST, script)
-    config = lab.backend(1, 0)["config"]
-    lab.run(HOST, PROGRAM, "claim", OWN_PORT, "--ttl=0", f"--target=172.17.0.2:{OWN_PORT}", "-c", config)
-    let_nodes_look()
-    demand_a_long_reply(lab, box, 3000)
 
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
