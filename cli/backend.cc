@@ -176,6 +176,7 @@ void retire(Session& session) {
 }
 
 void list(Session& session) {
+  session.confirm();
   Survey survey = session.surveyor.read(session.operations);
   const std::string prefix = session.options.target.empty() ? "" : session.options.target + "/";
   for (SurveyedSite& site : survey.sites) {
@@ -209,7 +210,7 @@ void add(Session& session, NewBackend backend) {
   }
   const std::string name =
       fmt::format("{}/{}/{}", config.sites[config.node.site], config.agent.name, backend.name);
-  session.report(name + " is added", {{"name", name}});
+  session.report_unconfirmed(name + " is added", {{"name", name}});
 }
 
 }  // namespace

@@ -79,6 +79,7 @@ void remove_from_block_list(Session& session, const BlockOptions& options) {
 }
 
 void show_block_list(Session& session) {
+  session.confirm();
   nlohmann::json rows = nlohmann::json::array();
   for (const BlockRecord& block : list_blocks(session.operations))
     rows.push_back(session.options.json ? block_row(block) : block_in_words(block));

@@ -84,7 +84,7 @@ void check_ready(Session& session, const ReadyOptions& options) {
     throw std::runtime_error("the node runs in another container");
   if (!options.need_only_answer && status["ready"] != true)
     throw std::runtime_error(fmt::format("the node is not ready. {}", status.value("fault", "")));
-  session.report("ready", {{"ready", true}});
+  session.report_unconfirmed("ready", {{"ready", true}});
 }
 
 Endpoint read_endpoint(const std::string& text) {

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "control/operate/safety.h"
+#include "control/operate/witnesses.h"
 
 namespace ff::cli {
 
@@ -33,13 +34,20 @@ struct Session {
   void heed_patiently(const std::function<Objection()>& look) const;
   // Calls `attempt` until it has written its change, each time with etcd's record read anew.
   void change(Survey& survey, const std::function<bool()>& attempt);
-  // Says what was done: `text`, or `facts` as JSON.
-  void report(const std::string& text, nlohmann::json facts = nlohmann::json::object()) const;
+  // Throws if the forwarders do not follow the etcd that has answered, up to this session's writes and
+  // `written`.
+  void confirm(EtcdRevision written = EtcdRevision::kNone);
+  // Confirms what was done, and says it: `text`, or `facts` as JSON.
+  void report(const std::string& text, nlohmann::json facts = nlohmann::json::object());
+  // For what holds even though no forwarder follows etcd.
+  void report_unconfirmed(const std::string& text, nlohmann::json facts) const;
 
   const OperatorOptions& options;
   Config config;
   Operator operations;
   Surveyor surveyor;
+  Witnesses witnesses{config, surveyor.admins()};
+  std::optional<EtcdRevision> confirmed;
 };
 
 // A subcommand, to which more options can be added.
@@ -72,7 +80,6 @@ struct DrainProgress {
 };
 
 // Shows the drain's progress once, or with --wait until `measure` finds nothing left, in `unit`.
-void follow_drain(const Session& session, const std::string& unit,
-                  const std::function<DrainProgress()>& measure);
+void follow_drain(Session& session, const std::string& unit, const std::function<DrainProgress()>& measure);
 
 }  // namespace ff::cli

@@ -13,6 +13,7 @@ void apply_file(Session& session, double timeout_s) {
   const AppliedServices done =
       apply_services(session.config, read_service_file(read_small_file(path), path),
                      {session.options.force, std::chrono::ceil<Duration>(timeout_s * 1s)});
+  session.confirm(done.version);
   std::vector<std::string> parts;
   for (const auto& [verb, names] :
        {std::pair{"added", done.added}, {"changed", done.changed}, {"removed", done.removed}}) {

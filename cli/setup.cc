@@ -7,6 +7,7 @@
 #include "control/operate/admin_client.h"
 #include "control/operate/etcd_files.h"
 #include "control/operate/starter.h"
+#include "control/registry/rebuild.h"
 #include "control/services/node_services.h"
 #include "operator_session.h"
 
@@ -94,14 +95,15 @@ void add_certificates(CLI::App& app) {
 
 void clear_mark(Session& session) {
   const bool cleared = session.operations.clear_mark();
-  session.report(cleared ? "cleared the mark; restart any node that still says that etcd has lost its history"
-                         : "this etcd has no mark",
-                 {{"cleared", cleared}});
+  session.report_unconfirmed(
+      cleared ? "cleared the mark; restart any node that still says that etcd has lost its history"
+              : "this etcd has no mark",
+      {{"cleared", cleared}});
 }
 
 void accept_etcd(Session& session) {
   const EtcdMembers members = session.operations.accept_etcd();
-  session.report(
+  session.report_unconfirmed(
       fmt::format("accepted this etcd, which has {} member{}; nodes that were waiting now register",
                   members.ids.size(), members.ids.size() == 1 ? "" : "s"),
       {{"members", members.ids}});
@@ -110,11 +112,34 @@ void accept_etcd(Session& session) {
 void record_keys(Session& session) {
   session.operations.record_keys();
   const KeyNames names = names_of(session.config.settings.keys);
-  session.report(fmt::format("recorded the keys {}", fmt::join(names, " ")), {{"keys", names}});
+  session.report_unconfirmed(fmt::format("recorded the keys {}", fmt::join(names, " ")), {{"keys", names}});
+}
+
+void rebuild(Session& session) {
+  const auto [copy, silent, following] = session.witnesses.find_newest_copy();
+  if (!following.empty())
+    throw Refused(fmt::format("refused: {} follows an etcd that has all of its data", following.front()));
+  if (!silent.empty()) {
+    session.heed(
+        fmt::format("no copy came from {}, which may know of later changes; make sure that each has "
+                    "stopped or restarted",
+                    fmt::join(silent, ", ")));
+  }
+  rebuild_etcd(session.config, copy, [](uint64_t writes) {
+    fmt::print(stderr, "raising etcd's revision past the lost one's, with {} writes\n", writes);
+  });
+  const std::string key = session.operations.keys().rebuilt();
+  session.confirm(session.operations.read(etcd::Txn().read(key)).find(key).modified);
+  session.report(fmt::format("rebuilt etcd as it was at revision {}; the nodes now follow it",
+                             etcd::number_of(copy.revision)),
+                 {{"rebuilt", true}, {"revision", copy.revision}});
 }
 
 void add_etcd(CLI::App& app) {
   CLI::App* group = app.add_subcommand("etcd", "Correct what etcd says of the fabric")->require_subcommand(1);
+  add_operator_command(*group, "rebuild", "Fill an etcd that has lost its data, from the running forwarders",
+                       rebuild)
+      .forceable();
   add_operator_command(*group, "unmark", "Clear a false mark that etcd has lost its history", clear_mark);
   add_operator_command(*group, "accept", "Let nodes register at an etcd that has lost most of its members",
                        accept_etcd);

@@ -109,6 +109,7 @@ void remove_forwarder(Session& session) {
 }
 
 void list_forwarders(Session& session) {
+  session.confirm();
   const nlohmann::json rows = forwarder_report(session.survey());
   session.options.json ? print_json(rows)
                        : print_table(rows, {"name", "address", "announcement", "packet_path", "draining",

@@ -31,6 +31,7 @@ struct HeldClaim {
   bool has_intent = false;                // A request that was not granted may have left the port in etcd.
   bool is_dormant = false;  // It has lapsed and left etcd, and is kept only to notice its server's end.
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
+  bool is_read_late = false;                  // So etcd may have been rebuilt without that write.
   Targets targets{};
   Clock::time_point targeted_at{};
   Clock::time_point target_repeated_at{};  // By a renewal, which may be the next container's.

@@ -42,6 +42,16 @@ void PortLeases::follow_services() {
   for (auto& [port, lease] : leases_) lease.is_held &= fits(port) || claims_.contains(port);
 }
 
+void PortLeases::give_up_unread() {
+  constexpr Duration kReadWithin = 3s;
+  for (auto& [port, lease] : leases_) {
+    const bool is_from_the_file = lease.written_at == Clock::time_point{};
+    if (lease.written > read_ && !is_from_the_file && lease.written_at < Clock::now() - kReadWithin &&
+        !claims_.contains(port))
+      lease.is_held = false;
+  }
+}
+
 std::vector<ServicePort> PortLeases::spare_ports(ServiceId service) const {
   std::vector<ServicePort> spare;
   for (const auto& [port, lease] : leases_) {
@@ -75,6 +85,7 @@ void PortLeases::run(const std::stop_token& stop) {
   store.client().check_cluster();
   while (!stop.stop_requested()) {
     store.client().recheck_cluster();
+    store.expect_revision(read_);
     is_asked_ = false;
     std::string failure;
     const auto attempt = [&](auto step) {
@@ -85,6 +96,7 @@ void PortLeases::run(const std::stop_token& stop) {
       }
     };
     follow_services();
+    give_up_unread();
     for (const auto& asked : std::map(lacking_)) attempt([&] { balance(store, asked.first); });
     attempt([&] { release_unheld(store); });
     if (!failure.empty() && shortage_ == kLeaseIsOnItsWay && !stop.stop_requested())

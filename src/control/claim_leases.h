@@ -28,6 +28,7 @@ class PortLeases {
   // Why there are too few.
   const std::string& shortage() const { return shortage_; }
   void give_up(ServicePort port);
+  void note(ClaimsRead read) { read_ = std::max(read_, read.by_quorum); }
 
  private:
   using Clock = HeldClaim::Clock;
@@ -40,6 +41,8 @@ class PortLeases {
   void run(const std::stop_token& stop);
   // Gives up the spare ports that their services no longer lease.
   void follow_services();
+  // etcd may have lost their write, and would then be rebuilt without it.
+  void give_up_unread();
   bool fits(ServicePort port) const;
   void balance(Store& store, ServiceId service);
   std::vector<ServicePort> choose_free(Store& store, ServiceId service, size_t count);
@@ -58,6 +61,7 @@ class PortLeases {
   std::map<ServiceId, size_t> lacking_;  // How many servers wait, for each service that has been asked for.
   std::map<ServiceId, std::vector<uint16_t>> free_;  // As etcd last had them.
   std::map<ServiceId, Clock::time_point> asked_at_;
+  EtcdRevision read_ = EtcdRevision::kNone;
   std::string shortage_;
   std::condition_variable_any asked_;
   bool is_asked_ = false;

@@ -68,7 +68,8 @@ struct ControlPlane::Parts {
       admin.emplace(
           background, config, *config.admin, wake, [this] { return reload_process(); },
           config.role == Role::kAgent ? AdminServer::Handler(std::bind_front(&Parts::serve_claim, this))
-                                      : nullptr);
+                                      : nullptr,
+          std::bind_front(&Registry::copy, &registry));
     background.post([this] { start_checks({}); });
     background.start();
   }

@@ -747,6 +747,23 @@ TEST_F(ResizedTest, AMemberThatWasForcedApartRegistersNoNodeThatHearsNoOther) {
   EXPECT_TRUE(etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read(key)).find(key).exists());
 }
 
+TEST_F(ResizedTest, AMemberThatWasForcedApartConfirmsNothingUntilItIsAccepted) {
+  Config config = agent();
+  const ClaimRecord host{Node(config).id(), KeySpace(config).host(0, "h0")};
+  const std::array<ServicePort, 1> ports{{{0, 7000}}};
+  config.etcd.endpoints.resize(1);
+  etcd::Client(config.etcd, 60s).run(etcd::Txn().put("/another/user", ""));
+  cluster.force_the_first_apart();
+  Store store(config, 60s);
+  const auto needs_acceptance = testing::ThrowsMessage<etcd::Unavailable>(HasSubstr("etcd accept"));
+  EXPECT_THAT([&] { Operator(config, 60s).set_site_draining("s0", true); }, needs_acceptance);
+  EXPECT_THAT([&] { store.claim_ports(host, ports); }, needs_acceptance);
+  EXPECT_THAT([&] { store.release_ports(host, ports); }, needs_acceptance);
+  EXPECT_THAT([&] { store.set_lease(host.host_key, host.host, true); }, needs_acceptance);
+  Operator(config, 60s).accept_etcd();
+  EXPECT_NE(store.claim_ports(host, ports), EtcdRevision::kNone);
+}
+
 TEST_F(ResizedTest, MembersThatLeaveOneAtATimeNeedNoAcceptance) {
   Node watcher(forwarder());
   watcher.join();

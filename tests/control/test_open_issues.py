@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import os
-import shutil
 import signal
 import socket
 import struct
@@ -40,31 +39,6 @@ def syn_frame(port: int) -> bytes:
     segment = struct.pack("!HHIIBBH", port, SERVICE[1], 1, 0, 0x50, 2, 1000)
     segment += checksum(addresses + struct.pack("!HH", socket.IPPROTO_TCP, 20) + segment) + bytes(2)
     return struct.pack("!HH", 40, 0) + header + checksum(header + addresses) + addresses + segment
-
-
-@pytest.mark.xfail(strict=True, raises=SymptomError)
-def test_known_issue_a_running_fabric_outlives_the_loss_of_etcds_data(fabric: Fabric) -> None:
-    fabric.kill("etcd")
-    shutil.rmtree(fabric.folder / "etcd")
-    fabric.start_etcd()
-    eventually(lambda: fabric.stored("fabric"))
-    demand("west/host0" in output_of(fabric, "backend", "list"))
-
-
-@pytest.mark.xfail(strict=True, raises=SymptomError)
-def test_known_issue_a_lone_restored_member_confirms_no_drain(fabric: Fabric) -> None:
-    words = [word.replace(":703", ":704") for word in fabric.processes["etcd"].args]
-    fabric.kill("etcd")
-    shutil.copytree(fabric.folder / "etcd", fabric.folder / "restored")
-    fabric.start_etcd()
-    fabric.spawn("restored", words, [f"--data-dir={fabric.folder}/restored"])
-    file = fabric.folder / "cut-off.toml"
-    file.write_text(
-        fabric.file(FORWARDER).read_text().replace(fabric.etcd, fabric.etcd.replace(":703", ":704"))
-    )
-    eventually(lambda: "ready to serve" in fabric.log("restored"))
-    drain = subprocess.run([PROGRAM, "backend", "drain", "west/host0", "--config", file], check=False)
-    demand(drain.returncode != 0 or fabric.stored("host/west/host0/overrides"))
 
 
 @pytest.mark.xfail(strict=True, raises=SymptomError)

@@ -43,12 +43,14 @@ AdminResponse server_id_response(const json& status, const std::string& name) {
 }  // namespace
 
 Admin::Admin(Background& background, const Config& config, const Endpoint& address,
-             std::function<void()> wake, std::function<std::string()> reload, AdminServer::Handler claims)
+             std::function<void()> wake, std::function<std::string()> reload, AdminServer::Handler claims,
+             std::function<CopyReport(bool)> copy)
     : background_(background),
       path_(config.path),
       wake_(std::move(wake)),
       reload_(std::move(reload)),
       claims_(std::move(claims)),
+      copy_(std::move(copy)),
       timer_(background.io()),
       server_(background, address, config, std::bind_front(&Admin::route, this)) {
   look_for_events();
@@ -165,6 +167,8 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
     serve_endings(request, std::move(reply));
   } else if ((request.is_about_claims() || request.path == "/claims") && claims_) {
     claims_(request, std::move(reply));
+  } else if (request.path == kCopyPath && request.is_signed && copy_) {
+    reply({200, copy_(request.query.contains("all")).to_text(), "application/json"});
   } else if (request.path == "/reload" && request.post) {
     serve_reload(request, reply);
   } else {

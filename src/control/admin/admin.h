@@ -25,7 +25,8 @@ class Admin {
  public:
   // `reload` runs on the background thread, and returns why it refused, if it did.
   Admin(Background& background, const Config& config, const Endpoint& address, std::function<void()> wake,
-        std::function<std::string()> reload, AdminServer::Handler claims = {});
+        std::function<std::string()> reload, AdminServer::Handler claims = {},
+        std::function<CopyReport(bool with_entries)> copy = {});
 
   // On the packet thread.
   void answer(const Inspector& inspector);
@@ -49,6 +50,7 @@ class Admin {
   std::function<void()> wake_;
   std::function<std::string()> reload_;
   AdminServer::Handler claims_;  // Only an agent has one.
+  std::function<CopyReport(bool)> copy_;
   EventLog events_;
   HostNames host_names_;
   boost::asio::steady_timer timer_;

@@ -162,7 +162,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     if (only_signed_questions && (!call || call->post))
       co_return AdminResponse{403, "This address answers only the questions of flowfabric's commands.\n"};
     if (call) {
-      AdminResponse response = co_await handle(request);
+      AdminResponse response = co_await handle(request, /*is_signed=*/true);
       response.body.insert(0, call->answer_signature(response.status, response.body));
       co_return response;
     }
@@ -170,17 +170,19 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
       co_return AdminResponse{401, fmt::format("This needs the token that `flowfabric key token{}` prints.\n",
                                                request.method() == http::verb::post ? " --change" : "")};
     }
-    co_return co_await handle(request);
+    co_return co_await handle(request, /*is_signed=*/false);
   }
 
-  asio::awaitable<AdminResponse> handle(const Request& request) {
+  asio::awaitable<AdminResponse> handle(const Request& request, bool is_signed) {
     struct Pending {
       asio::steady_timer timer;
       std::optional<AdminResponse> response;
     };
     const auto pending =
         std::make_shared<Pending>(asio::steady_timer(acceptor.get_executor(), kAnswerPatience));
-    handler(read_target(request), [pending](AdminResponse response) {
+    AdminRequest target = read_target(request);
+    target.is_signed = is_signed;
+    handler(target, [pending](AdminResponse response) {
       pending->response = std::move(response);
       pending->timer.cancel();
     });

@@ -14,6 +14,7 @@ struct AdminRequest {
   bool post = false;
   std::string path;
   std::map<std::string, std::string> query;
+  bool is_signed = false;  // By a command that has the key.
 
   bool is_about_claims() const { return post && (path == "/claim" || path == "/release"); }
 };

@@ -36,6 +36,7 @@ class Txn {
   size_t reads() const { return reads_.size(); }
   bool needs_quorum() const { return needs_quorum_; }
   bool needs_leader() const { return needs_leader_; }
+  bool puts() const { return puts_; }
   bool is_large() const { return large_; }
   std::string to_json() const;
 
@@ -43,6 +44,7 @@ class Txn {
   std::vector<nlohmann::json> conditions_;
   std::vector<nlohmann::json> writes_;
   std::vector<nlohmann::json> reads_;
+  bool puts_ = false;
   bool large_ = false;
   bool needs_quorum_ = true;
   bool needs_leader_ = true;
@@ -83,6 +85,12 @@ class Client {
   void check_cluster_after(const Client& earlier) {
     cluster_.emplace(http_, config_, stop_).expect_as(earlier.checked());
   }
+  // The cluster that gave the last answer. It asks only if the check has not.
+  Cluster answering_cluster() { return cluster_ && !has_one_endpoint() ? cluster_->cluster() : cluster(); }
+  // That answer counted only because most endpoints were silent.
+  bool has_heard_too_few() const { return cluster_ && !has_one_endpoint() && cluster_->is_a_guess(); }
+  // The revision of the last transaction that has put a key.
+  EtcdRevision last_put() const { return last_put_; }
   // Only after check_cluster().
   const ClusterCheck& checked() const { return *cluster_; }
   void expect_cluster(const std::string& id) { cluster_->expect(id); }
@@ -112,6 +120,7 @@ class Client {
   std::optional<ClusterCheck> cluster_;
   size_t endpoint_ = 0;
   Duration answer_time_{};
+  EtcdRevision last_put_ = EtcdRevision::kNone;
 };
 
 }  // namespace ff::etcd

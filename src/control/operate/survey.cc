@@ -88,10 +88,8 @@ bool is_dead(const Survey& survey, const NodeInfo& node) { return is_listed(surv
 
 Survey Surveyor::read(Operator& operations) const {
   const auto [mirror, membership, services, once_served] = operations.read_fabric();
-  const auto reachable = [this](std::optional<Endpoint> admin, const NodeInfo& node) {
-    if (admin)
-      admin = reachable_admin(*admin, node.site == config_.node.site ? node.address : node.wan_address);
-    return admin;
+  const auto reachable = [this](const std::optional<Endpoint>& admin, const NodeInfo& node) {
+    return admin_seen_from(config_.node.site, admin, node);
   };
   Survey survey{.revision = membership->revision,
                 .read_at = mirror.etcd_revision(),

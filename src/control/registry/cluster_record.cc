@@ -22,21 +22,27 @@ void record_members(Store& store, const etcd::Entry& recorded, const EtcdMembers
 
 }  // namespace
 
-void vet_cluster(Store& store, const etcd::Entry& recorded_id, const etcd::Entry& recorded_members) {
-  etcd::Client& client = store.client();
-  const etcd::Cluster cluster = client.has_one_endpoint() ? client.cluster() : client.checked().cluster();
-  const bool is_a_guess = client.checked().is_a_guess();
-  if (!client.has_one_endpoint() && is_a_guess && recorded_id.exists() && recorded_id.value != cluster.id) {
+etcd::Cluster require_own_cluster(etcd::Client& client, const etcd::Entry& recorded_id,
+                                  const etcd::Entry& recorded_members) {
+  etcd::Cluster cluster = client.answering_cluster();
+  if (client.has_heard_too_few() && recorded_id.exists() && recorded_id.value != cluster.id) {
     throw etcd::Unavailable(
-        "the only member of etcd that answers was restored apart from the fabric's cluster, so this node "
+        "the only member of etcd that answers was restored apart from the fabric's cluster, so every change "
         "waits for the others");
   }
   if (!cluster.members.empty() && lacks_most({cluster.members}, recorded_members)) {
     throw etcd::Unavailable(
-        "etcd has lost most of the members that the fabric knew, so this node waits; only if those are gone "
+        "etcd has lost most of the members that the fabric knew, so every change waits; only if those are "
+        "gone "
         "for good, run `flowfabric etcd accept`");
   }
-  if (!client.has_one_endpoint() && !is_a_guess)
+  return cluster;
+}
+
+void vet_cluster(Store& store, const etcd::Entry& recorded_id, const etcd::Entry& recorded_members) {
+  etcd::Client& client = store.client();
+  const etcd::Cluster cluster = require_own_cluster(client, recorded_id, recorded_members);
+  if (!client.has_one_endpoint() && !client.has_heard_too_few())
     store.edit(recorded_id, [&](const etcd::Entry& /*any*/) { return cluster.id; });
   record_members(store, recorded_members, {cluster.members});
 }

@@ -8,6 +8,7 @@
 #include "control/etcd/client.h"
 #include "control/etcd/watch.h"
 #include "control/etcd/watch_check.h"
+#include "control/registry/etcd_copy.h"
 #include "control/registry/known_writes.h"
 #include "control/registry/mirror.h"
 
@@ -32,6 +33,10 @@ class Follower {
   void run();
   // Throws unless the etcd that answers `client` has all that this node has seen.
   void check_history(etcd::Client& client);
+  // By a read of KeySpace::rebuilt(): that has happened since this node last followed etcd.
+  bool has_missed_rebuild(const etcd::Outcome& read) const {
+    return read.find(keys_.rebuilt()).modified > newest_;
+  }
   etcd::Client& client() { return client_; }
 
   // The rest is for another thread.
@@ -50,6 +55,8 @@ class Follower {
   bool was_misled(const etcd::Client& witness) const;
   // As check_watch() or run() last read it.
   FabricRecord fabric() const;
+  // Empty for an agent.
+  const EtcdCopy& copy() const { return copy_; }
 
  private:
   struct Stream {
@@ -65,6 +72,7 @@ class Follower {
   void take_fabric(const etcd::Entry& entry);
   // False if etcd has compacted that revision.
   bool check_last_write(etcd::Client& client) const;
+  void begin_after(Rebuilt rebuilt);
   void remember(const etcd::Entry& change);
   void apply(Mirror& mirror, const etcd::Entry& change);
   void read_everything(etcd::Txn txn);
@@ -88,6 +96,7 @@ class Follower {
   std::optional<Mirror> mirror_;  // Empty when everything must be read afresh.
   etcd::Entry last_write_;        // The newest that the mirror has taken, deletions apart.
   KnownWrites known_writes_{config_};
+  EtcdCopy copy_;
   std::vector<etcd::Entry> override_writes_;
   bool has_only_inherited_ = false;
   size_t watched_endpoint_ = 0;

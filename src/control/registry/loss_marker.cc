@@ -5,19 +5,22 @@
 namespace ff {
 
 // Another restore takes the mark away, and by then no node that could tell may be using etcd.
-void LossMarker::keep_marked(const etcd::Client& witness) const {
+bool LossMarker::keep_marked(const etcd::Client& witness) const {
   etcd::Client client(config.etcd, patience, ending);
   client.check_cluster_after(witness);
-  const std::string key = KeySpace(config).fabric();
+  const KeySpace keys(config);
   std::optional<EtcdRevision> marked_at;
   while (!ending.stop_requested()) {
     try {
       client.check_cluster();
-      const etcd::Entry entry = client.run(etcd::Txn().read(key)).find(key);
-      if (follower.was_misled(client)) return;
+      const etcd::Outcome read = client.run(etcd::Txn().read(keys.fabric()).read(keys.rebuilt()));
+      const etcd::Entry entry = read.find(keys.fabric());
+      if (follower.was_misled(client)) return false;
       if (entry.exists() && decode_fabric(entry).history_lost) {
         marked_at = entry.modified;
         on_marked();
+      } else if (follower.has_missed_rebuild(read)) {
+        return true;
       } else if (!marked_at || entry.modified <= *marked_at) {  // Or else an operator has cleared it.
         follower.check_history(client);
       }
@@ -32,6 +35,7 @@ void LossMarker::keep_marked(const etcd::Client& witness) const {
     std::unique_lock lock(unshared);
     std::condition_variable_any().wait_for(lock, ending, 1s, [] { return false; });
   }
+  return false;
 }
 
 void LossMarker::mark_loss(const etcd::Client& witness, const WentBack& loss) const {

@@ -9,8 +9,8 @@ namespace ff {
 struct LossMarker {
   void mark_loss(const etcd::Client& witness, const WentBack& loss) const;
   void mark_gone(const etcd::Client& witness) const;
-  // Until `ending`.
-  void keep_marked(const etcd::Client& witness) const;
+  // True once etcd has been rebuilt. False at `ending`, or if it is the node that was misled.
+  bool keep_marked(const etcd::Client& witness) const;
 
   const Config& config;
   Follower& follower;

@@ -94,8 +94,10 @@ class Operator {
   etcd::Outcome read(etcd::Txn txn);
   bool write(etcd::Txn txn, const Premise& premise);
   const KeySpace& keys() const { return keys_; }
+  etcd::Client& client() { return store_.client(); }
 
  private:
+  etcd::Outcome checked(etcd::Outcome outcome);
   etcd::Txn under(const Premise& premise, etcd::Txn txn) const;
   bool edit_overrides(const std::string& site, const std::string& host,
                       const std::optional<std::string>& backend, const Premise& premise,

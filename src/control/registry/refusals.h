@@ -42,6 +42,11 @@ class Marked : public HistoryLost {
 
   bool has_proof;
 };
+// etcd was rebuilt without this forwarder, which had read further than the others.
+class LeftOut : public HistoryLost {
+ public:
+  LeftOut() : HistoryLost("it was rebuilt without writes that this forwarder has read") {}
+};
 class FabricGone : public HistoryLost {
  public:
   FabricGone() : HistoryLost("this node's fabric is no longer in it") {}

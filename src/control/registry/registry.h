@@ -48,6 +48,7 @@ class Registry {
   ~Registry();
 
   View view() const;
+  CopyReport copy(bool with_entries) const;
   std::shared_ptr<const Membership> take_early_membership();
   // A kept registration is left as it is until then, since a handover may yet be called off.
   void begin_serving() {
@@ -85,7 +86,10 @@ class Registry {
   void check_release(Store& store, const FabricRecord& fabric, const etcd::Entry& own);
   // False if the refusal ends the node.
   bool outlasts(const Refused& refusal, const etcd::Client& client);
-  void stop_using_etcd(const WentBack& loss, const etcd::Client& client);
+  // Both keep etcd marked, and return true once it has been rebuilt.
+  bool shun_etcd(const WentBack& loss, const etcd::Client& client);
+  bool mark_until_rebuilt(const WentBack& loss, const etcd::Client& client);
+  void wait_out_loss();
   LossMarker marker();
   void disown();
   void read_early_membership(const std::stop_token& stop);
@@ -116,6 +120,7 @@ class Registry {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   View view_;
+  bool shuns_etcd_ = false;
   std::string alarm_;
   std::string key_difference_;
   std::shared_ptr<const Membership> early_membership_;

@@ -96,12 +96,22 @@ class Store {
   // The same, but it writes even an unchanged value, so that no earlier request can still take effect.
   void rewrite(etcd::Entry entry, absl::FunctionRef<std::string(const etcd::Entry&)> edit);
 
+  // For a read on which a change will be confirmed. It adds the fabric's record, and throws as
+  // require_own_cluster() does.
+  etcd::Outcome read_vetted(etcd::Txn txn);
+  // The forwarders have read up to here, so an etcd that has not got so far takes no claim or release.
+  void expect_revision(EtcdRevision read) {
+    expected_ = read == kEveryEtcdRevision ? EtcdRevision::kNone : read;
+  }
+
   etcd::Client& client() { return client_; }
   const KeySpace& keys() const { return keys_; }
 
  private:
   etcd::Entry read(const std::string& key);
   etcd::Outcome read(const etcd::Txn& txn);
+  // Throws etcd::Unavailable if the forwarders do not follow this etcd, so that a write would have no effect.
+  etcd::Outcome read_followed(const etcd::Txn& txn);
   // Makes the writes of `build` only if `entry` is still there, and leaves a tombstone if it was a host.
   // Returns what is there afterwards.
   etcd::Entry replace(const etcd::Entry& entry, bool has_stopped, absl::FunctionRef<etcd::Txn(Stamp)> build,
@@ -128,6 +138,7 @@ class Store {
   KeySpace keys_;
   etcd::Client client_;
   Numbering numbering_{keys_};
+  EtcdRevision expected_ = EtcdRevision::kNone;
   EtcdRevision registration_fence_ = EtcdRevision::kNone;
   bool has_raised_version_ = false;           // Or tried to, and has not removed the earlier forwarders yet.
   EtcdRevision claim_ = EtcdRevision::kNone;  // The write that claimed a forwarder's number.

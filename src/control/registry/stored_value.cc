@@ -25,6 +25,17 @@ Revision read_number(const json& value, const etcd::Entry& entry) {
       value.value("number", etcd::number_of(entry.modified) - value.value("skipped", uint64_t{0})));
 }
 
+std::string with_own_number(const etcd::Entry& entry) {
+  return decode(entry, [&](json value) {
+    const Revision number = read_number(value, entry);
+    value["number"] = number;
+    if (entry.value.starts_with('{')) return value.dump();
+    std::string bytes;
+    json::to_cbor(value, bytes);
+    return bytes;
+  });
+}
+
 // The library would convert such a number to any integer type, whether or not it fits.
 void require_whole_numbers(const json& value) {
   for (std::vector<const json*> left{&value}; !left.empty();) {

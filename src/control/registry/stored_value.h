@@ -52,5 +52,8 @@ auto decode(const etcd::Entry& entry, Reader read, int last_format = kEtcdFormat
   }
 }
 
+// The same value, to be written at another revision and keep the number of this one.
+std::string with_own_number(const etcd::Entry& entry);
+
 }  // namespace stored
 }  // namespace ff

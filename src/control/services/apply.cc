@@ -146,12 +146,13 @@ class Application {
     AppliedServices result = compare(earlier, wanted, next);
     const std::optional<std::string> objection = await_answer();
     result.all_nodes_have_them = objection && objection->empty();
+    result.version = record_.version;
     return result;
   }
 
  private:
   etcd::Outcome read(etcd::Txn txn) {
-    etcd::Outcome outcome = store_.client().run(txn.read(keys_.fabric()));
+    etcd::Outcome outcome = store_.read_vetted(std::move(txn));
     const etcd::Entry fabric = outcome.find(keys_.fabric());
     if (!fabric.exists())
       throw Refused(fmt::format("no node has registered in etcd under {} yet", keys_.all()));

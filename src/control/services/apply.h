@@ -25,6 +25,7 @@ struct AppliedServices {
   std::vector<std::string> removed;
   std::map<std::string, std::string> renamed;  // The new names, by the old.
   bool all_nodes_have_them = false;
+  EtcdRevision version = EtcdRevision::kNone;
 };
 
 // Throws InputError or Refused, and the services in force are then as they were.
