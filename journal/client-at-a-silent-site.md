@@ -6,7 +6,7 @@
 
 **Fix.** Without `udp_timeout_ms`, a client's silence counts only while every site is heard or retired.
 
-**Cost.** It is high, and a choice. While a site is dark, no idle flow of such a service ends, so drains wait and the tables can fill and refuse new UDP flows. A dead host's UDP tuples stay closed as long. `site retire` or a time-out ends all of that.
+**Cost.** It is high, and a choice. While a site is dark, no idle flow of such a service ends, so drains wait and the tables can fill and refuse new UDP flows. A dead host's UDP tuples stay closed as long. `site retire` or a time-out ends all of that. [A later entry](shed-flows.md) lowers that cost.
 
 We considered two cheaper ways. Ending flows once the table is half full brings the second server back under load. Letting the cut-off site remember its clients fails when the router moves them away before the repair.
 

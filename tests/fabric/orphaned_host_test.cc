@@ -55,6 +55,7 @@ TEST(AnOrphanedHost, EndsIdleUdpFlowsOnlyIfTheirServiceHasATimeOut) {
     fabric.frozen = {kItsForwarder};
     fabric.run_for(330s);
     EXPECT_EQ(fabric.holds(kHost), timeout ? 0 : all);
+    EXPECT_EQ(fabric.agent(kHost)->status().holds_by_backend.front(), 0U);
   }
 }
 

@@ -16,7 +16,8 @@ struct LongSplit : Steered {
     return plan;
   }
 
-  explicit LongSplit(std::optional<Duration> udp_timeout = std::nullopt) : Steered(plan_of(udp_timeout)) {
+  explicit LongSplit(std::optional<Duration> udp_timeout = std::nullopt) : LongSplit(plan_of(udp_timeout)) {}
+  explicit LongSplit(Plan plan) : Steered(std::move(plan)) {
     place_in(0);
     stay_at(3, {});
     connect();
@@ -28,6 +29,14 @@ struct LongSplit : Steered {
     for (const Host& host : fleet.hosts) sum += host.node().site == 0 ? host.agent()->status().holds : 0;
     return sum;
   }
+  size_t votes() const { return fleet.forwarders[1].forwarder()->status().votes; }
+  // Those for which a drain waits.
+  size_t connections() const {
+    size_t sum = 0;
+    for (const Host& host : fleet.hosts)
+      sum += host.node().site == 0 ? host.agent()->status().holds_by_backend.front() : 0;
+    return sum;
+  }
 };
 
 TEST(LongSplits, AnEvenOneEndsNoUdpFlow) {
@@ -37,6 +46,7 @@ TEST(LongSplits, AnEvenOneEndsNoUdpFlow) {
   stage.set_split(2, false);
   stage.run_for(kUdpIdle - 10s);
   EXPECT_EQ(stage.holds(), 48U);
+  EXPECT_EQ(stage.connections(), 48U);
   stage.run_for(20s);
   EXPECT_EQ(stage.holds(), 0U);
 }
@@ -85,13 +95,55 @@ TEST(LongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {
   }
 }
 
-// The twin is the isolated site of the last test.
-TEST(KnownIssueLongSplits, ADarkSitesUdpFlowsEndAsIdle) {
+TEST(LongSplits, ADarkSitesIdleUdpFlowsHoldUpNoDrain) {
   LongSplit stage;
   stage.set_split(3, true);
   stage.darken(3);
+  stage.run_for(kUdpIdle - 10s);
+  EXPECT_EQ(stage.connections(), 48U);
+  stage.run_for(20s);
+  EXPECT_EQ(stage.connections(), 0U);
+}
+
+TEST(LongSplits, NorDoThoseThatHaveLeftIt) {
+  LongSplit stage;
+  stage.darken(3);
+  stage.stay_at(1, 3s);
+  stage.players.close_all();
   stage.run_for(kUdpIdle + 30s);
-  expect_known_issue("still held", [&] { EXPECT_EQ(stage.holds(), 0U) << "still held"; });
+  EXPECT_EQ(stage.connections(), 0U);
+}
+
+TEST(KnownIssueLongSplits, ADarkSiteKeepsNoVoteOfAnEndedFlow) {
+  LongSplit stage;
+  stage.darken(3);
+  stage.stay_at(1, 3s);
+  stage.players.close_all();
+  stage.run_for(kUdpIdle + 30s);
+  expect_known_issue("still kept", [&] { EXPECT_EQ(stage.votes(), 0U) << "still kept"; });
+}
+
+TEST(LongSplits, AShedFlowsVotesStayUntilItsClientCouldHaveBeenHeard) {
+  for (const bool dark : {true, false}) {
+    Plan plan = LongSplit::plan_of(std::nullopt);
+    plan.settings.max_flows = 64;
+    plan.sites.front().hosts = 1;
+    LongSplit stage(plan);
+    stage.connect();
+    stage.connect();
+    stage.stay_at(1, 10s);
+    const size_t opened = stage.holds();
+    stage.set_split(3, true);
+    if (dark) stage.darken(3);
+    stage.players.close_all();
+    stage.run_for(3 * kUdpIdle);
+    ASSERT_LT(stage.holds(), opened);
+    dark ? stage.world.etcd.remove_forwarders(3) : stage.set_split(3, false);
+    stage.run_for(kUdpIdle - 10s);
+    EXPECT_EQ(stage.votes(), opened);
+    stage.run_for(150s);
+    EXPECT_EQ(stage.votes() + stage.holds(), 0U) << dark;
+  }
 }
 
 TEST(LongSplits, ADarkSiteKeepsNoFlowOfAServiceWithATimeOut) {
@@ -117,16 +169,15 @@ TEST(LongSplits, AUdpFlowOutlastsItsClientsMoveToAnIsolatedSite) {
 
 TEST(LongSplits, ARebootedHostsTuplesStayClosedWhileTheirClientsAreAtAnIsolatedSite) {
   LongSplit stage;
-  const auto votes = [&] { return stage.fleet.forwarders[1].forwarder()->status().votes; };
   for (Process* host : stage.hosts_of(0)) host->power_off();
   for (Process* host : stage.hosts_of(0)) host->power_on();
   stage.run_for(12s);
   stage.set_split(3, true);
   stage.run_for(kRetirementWait + 60s);
-  EXPECT_EQ(votes(), 48U);
+  EXPECT_EQ(stage.votes(), 48U);
   stage.set_split(3, false);
   stage.run_for(kRetirementWait + 20s);
-  EXPECT_EQ(votes(), 0U);
+  EXPECT_EQ(stage.votes(), 0U);
 }
 
 }  // namespace

@@ -49,8 +49,8 @@ SiteRemoval::Progress SiteRemoval::follow_players(const Survey& survey) {
   uint64_t packets = 0;
   for (const SurveyedHost& host : survey.sites[site_].hosts) {
     if (!answers(host)) continue;
-    connections += host.status["holds"].get<uint64_t>();
     for (const nlohmann::json& backend : host.status["backends"]) {
+      connections += backend["holds"].get<uint64_t>();
       claims += backend["claims"].get<uint64_t>();
       has_heard &= backend["draining"] == true;
     }

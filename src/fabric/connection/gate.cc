@@ -12,6 +12,7 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   view.tick(fresh_view);
   tcp.brake.tick();
   kept_votes.tick(node.now(), view.quorum_in_sight());
+  shed_flows.tick(view.has_long_missed_a_site());
   const bool lends = host_is_sound && !tcp.brake.is_on();
   lent.tick(lends ? std::min(node.now() + kKernelLease, table.header().fenced_at) : Time{});
   delivery.delivered().tick();

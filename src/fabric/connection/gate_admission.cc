@@ -41,6 +41,7 @@ GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const
       lent_(parts.lent),
       homes_(parts.homes),
       tcp_(parts.tcp),
+      shed_flows_(parts.shed_flows),
       view_(view),
       listing_(listing),
       delivery_(delivery),
@@ -64,7 +65,7 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   }
   if (is_new) {
-    hold = finds_place(admit, key, packet.seq) ? begin_hold(key, packet) : nullptr;
+    hold = finds_place(admit, key, packet.seq) ? begin_hold(admit, key, packet) : nullptr;
     if (hold == nullptr) return;
     first_admits_[static_cast<uint32_t>(hold->id)] = static_cast<uint32_t>(name_of(admit, *hold));
     if (admit.may_be_old && listing_.may_lack_flows() && !backends_.has_one_server(hold->backend))
@@ -172,7 +173,8 @@ std::optional<uint16_t> GateAdmission::choose_backend(const Key& key, ServiceId 
   return asked == usual || !backends_.is_claimed({service, key.flow.service.port}) ? asked : std::nullopt;
 }
 
-Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
+Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const Packet& packet) {
+  if (admit.may_be_old && shed_flows_.may_have(key.flow)) return begin_closed_hold(key);
   const std::optional<ServiceId> service = node_.services.admitting(key.flow);
   std::optional<uint16_t> backend = service ? choose_backend(key, *service, packet) : std::nullopt;
   if (backend && key.flow.is_tcp() &&
@@ -198,9 +200,14 @@ Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
   return hold;
 }
 
-std::vector<size_t> GateAdmission::holds_by_backend() const {
-  const std::span<const size_t> sizes = table_.sizes_by_backend().first(backends_.count());
-  return {sizes.begin(), sizes.end()};
+// It reaches no server, so a drained backend will do. The hold keeps the votes for as long as the client
+// sends.
+Hold* GateAdmission::begin_closed_hold(const Key& key) {
+  const std::optional<ServiceId> service = node_.services.find(key.flow);
+  const uint16_t backend = service ? backends_.of_rank(*service, 0).value_or(0) : 0;
+  Hold* hold = has_storage() ? table_.add(key, backend, to_seconds(node_.now() + kUdpIdle)) : nullptr;
+  hold != nullptr ? hold->lose_server() : refuse(key, 0, Counter::kRefusedTableFull);
+  return hold;
 }
 
 }  // namespace ff

@@ -19,7 +19,6 @@ class GateAdmission {
   bool has_storage() const { return ports_.reserve_table(table_.next_growth()); }
   Backends& backends() { return backends_; }
   GateLimits& limits() { return limits_; }
-  std::vector<size_t> holds_by_backend() const;
 
  private:
   // For a block, a limit, or another server's id. `hold` may be null.
@@ -30,8 +29,9 @@ class GateAdmission {
   bool must_leave(const Hold& hold) const;
   // With this part of the repeaters' share, from 0 to 1.
   bool has_place(const Flow& flow, double of_repeaters);
-  // Null if the client has been refused.
-  Hold* begin_hold(const Key& key, const Packet& packet);
+  // Both return null if the client has been refused.
+  Hold* begin_closed_hold(const Key& key);
+  Hold* begin_hold(const msg::Admit& admit, const Key& key, const Packet& packet);
   std::optional<uint16_t> choose_backend(const Key& key, ServiceId service, const Packet& packet) const;
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
   bool has_come_before(const msg::Admit& admit, const Hold& hold);
@@ -43,6 +43,7 @@ class GateAdmission {
   LentHolds& lent_;
   HomeNotices& homes_;
   TcpRepair& tcp_;
+  const ShedFlows& shed_flows_;
   const HostView& view_;
   const GateListing& listing_;
   GateDelivery& delivery_;

@@ -1,6 +1,7 @@
 #include "fabric/connection/gate_expiry.h"
 
 #include "fabric/base/invariant.h"
+#include "fabric/base/shares.h"
 #include "fabric/cluster/affinity.h"
 
 namespace ff {
@@ -13,6 +14,16 @@ constexpr size_t kShortestDatagram = 28;
 constexpr Seconds kQuietAfterLeast{2};
 constexpr Seconds kQuietAfterMost{20};
 
+bool is_overdue(const Hold& hold, Seconds now) {
+  return !hold.flow.is_tcp() &&
+         now > std::max({hold.heard_at, hold.udp.replied_at, hold.udp.excused_at}) + kUdpIdle;
+}
+
+// One that only a lookup or a short split keeps will soon end by itself.
+bool may_be_shed(const Hold& hold, Seconds now) {
+  return is_overdue(hold, now) && hold.keep_until > now + kAfterLastPacket;
+}
+
 }  // namespace
 
 GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
@@ -23,8 +34,9 @@ GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
       homes_(parts.homes),
       tcp_(parts.tcp),
       ended_flows_(parts.ended_flows),
+      shed_flows_(parts.shed_flows),
+      backends_(parts.backends),
       view_(view),
-
       sweeper_(node_.settings.shards, kSweepLap, kScansPerSecond) {}
 
 Time GateExpiry::tick() {
@@ -48,6 +60,7 @@ size_t GateExpiry::sweep(size_t stripe) {
   const size_t end = records.size() * (stripe + 1) / node_.settings.shards;
   if (first == end) return 0;
   visit_at_.resize(records.size());
+  is_overdue_.resize(records.size());
   const Seconds now = to_seconds(node_.now());
   const bool visits_all =
       has_affinity(node_.settings) || lent_.is_moving() || removed_.is_new(sweeper_.laps());
@@ -66,7 +79,10 @@ void GateExpiry::visit_due() {
     if (hold.id == HoldId::kNone) continue;
     visit(hold, now);
     visit_at_[table_.record_of(hold)] = VisitTime(now + rest_of(hold, now));
-    if (!hold.ended(now)) continue;
+    if (!hold.ended(now)) {
+      if (may_be_shed(hold, now) && must_make_room(hold)) shed(hold, now);
+      continue;
+    }
     table_.prefetch_place(node_.hasher.key(hold.flow).hash);
     ended_.push_back(&hold);
   }
@@ -105,6 +121,43 @@ void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
   ended_flows_.end_if_given_up(hold);
   keep_through_split(hold, now);
   keep_through_block(hold);
+  count_as_overdue(hold, is_overdue(hold, now));
+}
+
+void GateExpiry::count_as_overdue(const Hold& hold, bool is_overdue) {
+  const size_t record = table_.record_of(hold);
+  if (record >= is_overdue_.size() || is_overdue_[record] == is_overdue) return;
+  is_overdue_[record] = is_overdue;
+  is_overdue ? ++overdue_by_backend_[hold.backend] : --overdue_by_backend_[hold.backend];
+}
+
+std::vector<size_t> GateExpiry::holds_by_backend() const {
+  std::vector<size_t> holds(backends_.count());
+  for (size_t backend = 0; backend < holds.size(); ++backend)
+    holds[backend] = table_.sizes_by_backend()[backend] - overdue_by_backend_[backend];
+  return holds;
+}
+
+// Overdue holds get half of each bound that could refuse a new flow. Those that came through the silent site
+// are the likeliest to be in use, and grow no more, so they always stay.
+bool GateExpiry::must_make_room(const Hold& hold) const {
+  if (!view_.quorum_in_sight() || !view_.has_lately_missed_a_site() ||
+      view_.has_lately_missed(hold.via_site) || udp_timeout_of(node_.settings.services, hold.flow))
+    return false;
+  const std::optional<ServiceId> service = node_.services.find(hold.flow);
+  const double share = service ? node_.settings.services[*service].limits.table_share : 1;
+  const auto used = static_cast<double>(table_.size());
+  const auto most = static_cast<double>(node_.settings.max_flows);
+  const auto unconfirmed = static_cast<double>(table_.unconfirmed(hold.flow));
+  return 2 * used > most * share ||
+         (hold.unconfirmed() && 2 * unconfirmed > (most - used + unconfirmed) * kCommonShare);
+}
+
+void GateExpiry::shed(Hold& hold, Seconds now) {
+  lent_.take_back(hold);
+  if (!may_be_shed(hold, now)) return;  // A last packet has just kept it.
+  shed_flows_.add(node_.hasher.key(hold.flow));
+  let_go(hold);
 }
 
 void GateExpiry::end_on_removed_address(Hold& hold) {
@@ -122,6 +175,7 @@ void GateExpiry::keep_through_split(Hold& hold, Seconds now) const {
   if (!length) return;
   const Seconds span = *length >= kLinger ? std::chrono::duration_cast<Seconds>(kUdpIdle) : kAfterLastPacket;
   hold.keep_until = std::max(hold.keep_until, now + span);
+  if (view_.has_long_missed_a_quorum()) hold.udp.excused_at = now;
 }
 
 // The forwarders pass only a few of the blocked clients' datagrams, and a flood may leave this one none. But
@@ -130,6 +184,7 @@ void GateExpiry::keep_through_block(Hold& hold) const {
   if (!node_.rules.blocks(hold.flow) || udp_timeout_of(node_.settings.services, hold.flow)) return;
   if (hold.unconfirmed() && hold.heard_at == hold.udp.first_heard_at) return;
   hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
+  hold.udp.excused_at = to_seconds(node_.now());
 }
 
 // A UDP flow that has been quiet for longer than it was active has most likely ended, and must not hold up
@@ -176,6 +231,7 @@ void GateExpiry::let_go(Hold& hold) {
   lent_.take_back(hold);
   visit_at_.resize(table_.records().size());
   visit_at_[table_.record_of(hold)] = {};
+  count_as_overdue(hold, false);
   table_.erase(key, hold);
   homes_.release(key);
 }

@@ -33,6 +33,8 @@ class GateExpiry {
   void abort_all();
   // Whether that hold has lately ended while its route was in use. The packets that come by it are no strays.
   bool has_ended_early(HoldId id) { return id != HoldId::kNone && closed_[static_cast<uint32_t>(id)] == id; }
+  // Without the overdue ones: idle UDP flows, which would have ended but for a silent site.
+  std::vector<size_t> holds_by_backend() const;
 
  private:
   // Most holds need nothing for many seconds. The sweep reads this byte in place of their two cache lines.
@@ -60,6 +62,9 @@ class GateExpiry {
   void end_on_removed_address(Hold& hold);
   void keep_through_split(Hold& hold, Seconds now) const;
   void keep_through_block(Hold& hold) const;
+  void count_as_overdue(const Hold& hold, bool is_overdue);
+  bool must_make_room(const Hold& hold) const;
+  void shed(Hold& hold, Seconds now);
   void tell_if_quiet(Hold& hold, Seconds now);
   void count_unsent_error(Hold& hold, Seconds now);
   bool may_be_given_away(const Flow& flow) const;
@@ -73,9 +78,13 @@ class GateExpiry {
   HomeNotices& homes_;
   TcpRepair& tcp_;
   EndedFlows& ended_flows_;
+  ShedFlows& shed_flows_;
+  const Backends& backends_;
   const HostView& view_;
   Sweeper sweeper_;
-  std::vector<VisitTime> visit_at_;  // By record.
+  std::vector<VisitTime> visit_at_;  // By record, like the next.
+  std::vector<bool> is_overdue_;
+  std::vector<size_t> overdue_by_backend_ = std::vector<size_t>(kMaxBackendsPerHost);
   std::vector<Hold*> due_;
   std::vector<Hold*> ended_;
   Residents residents_{node_, sweeper_};

@@ -16,6 +16,7 @@ struct GateParts {
   HomeNotices& homes;
   TcpRepair& tcp;
   EndedFlows& ended_flows;
+  ShedFlows& shed_flows;
   Backends& backends;
 };
 

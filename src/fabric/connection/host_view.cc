@@ -6,7 +6,14 @@ void HostView::tick(bool fresh_view) {
   has_fresh_view_ = fresh_view;
   quorum_in_sight_ = fresh_view ? node_.peers.has_quorum() : far_sites_.are_a_quorum();
   if (quorum_in_sight_) quorum_seen_at_ = node_.clocks.awake();
-  every_site_in_sight_ = quorum_in_sight_ && sees_every_site();
+  // A site that is cut off looks like a dark one, and the router may have left any client there.
+  every_site_in_sight_ =
+      quorum_in_sight_ && !node_.peers.misses_a_site([&](SiteId site) { return sees(site); });
+  for (SiteId site = 0; !every_site_in_sight_ && site < node_.settings.sites; ++site) {
+    if (sees(site)) seen_at_[site] = node_.clocks.awake();
+    if (node_.clocks.awake() - std::max(seen_at_[site], every_site_seen_at_) >= kLinger)
+      missed_until_[site] = node_.clocks.awake() + kUdpIdle;
+  }
   if (every_site_in_sight_) every_site_seen_at_ = node_.clocks.awake();
   if (std::exchange(near_version_, node_.peers.version()) == node_.peers.version()) return;
   const std::shared_ptr<const Seating>& seating = node_.peers.membership()->sites[node_.self.site].seating;
@@ -41,10 +48,8 @@ Peer* HostView::holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is
   return nullptr;
 }
 
-// A site that is cut off looks like a dark one, and the router may have left any client there.
-bool HostView::sees_every_site() const {
-  return !node_.peers.misses_a_site(
-      [&](SiteId site) { return has_fresh_view_ ? node_.peers.site_alive(site) : far_sites_.answers(site); });
+bool HostView::sees(SiteId site) const {
+  return has_fresh_view_ ? node_.peers.site_alive(site) : far_sites_.answers(site);
 }
 
 // For how long its client may have been sending beyond a cut. Only the operator can say that a silent site

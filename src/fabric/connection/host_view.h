@@ -20,11 +20,18 @@ class HostView {
   // The home that passes this host's routes and releases on to the other sites.
   Peer* spreader(ShardId shard) const;
   std::optional<Duration> cut_off_for(const Hold& hold) const;
+  bool has_long_missed_a_site() const { return node_.clocks.awake() - every_site_seen_at_ >= kLinger; }
+  bool has_long_missed_a_quorum() const { return node_.clocks.awake() - quorum_seen_at_ >= kLinger; }
+  // For long, and its clients may not have been heard again yet.
+  bool has_lately_missed_a_site() const { return node_.clocks.awake() < std::ranges::max(missed_until_); }
+  bool has_lately_missed(SiteId site) const {
+    return site < missed_until_.size() && node_.clocks.awake() < missed_until_[site];
+  }
 
-  void serialize(Archive& archive) { archive(quorum_seen_at_, every_site_seen_at_); }
+  void serialize(Archive& archive) { archive(quorum_seen_at_, every_site_seen_at_, seen_at_, missed_until_); }
 
  private:
-  bool sees_every_site() const;
+  bool sees(SiteId site) const;
   // In the first site from our own on that has such a one.
   Peer* holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is_fit) const;
 
@@ -39,6 +46,8 @@ class HostView {
   bool every_site_in_sight_ = false;
   Time quorum_seen_at_ = node_.clocks.awake();
   Time every_site_seen_at_ = quorum_seen_at_;
+  std::array<Time, kMaxSites> seen_at_{};  // While another was not.
+  std::array<Time, kMaxSites> missed_until_{};
 };
 
 }  // namespace ff

@@ -37,6 +37,7 @@ struct Cover {                // The entries include all the votes that a home h
   std::vector<NodeId> hosts;  // Only in the page that begins at 0, like the next.
   uint16_t doubted_s;         // So long the agent's table may lack flows: see fabric/recovery/kept_votes.h.
 };
+constexpr uint16_t kWhileASiteIsSilent = 301;  // As `doubted_s`. Earlier releases take it for seconds.
 struct Page {
   uint64_t id;
   ShardId shard;

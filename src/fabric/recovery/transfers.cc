@@ -167,6 +167,7 @@ void Transfers::rely_on_list(Transfer& transfer, const Source& list) const {
   if (list.doubted_s == 0 || std::ranges::none_of(node_.settings.services, has_udp)) return;
   transfer.doubted_until =
       std::max(transfer.doubted_until, node_.clocks.awake() + 1s * list.doubted_s + kLinger + kMargin);
+  transfer.awaits_every_site |= list.doubted_s == msg::kWhileASiteIsSilent;
   transfer.due = {};
 }
 
@@ -239,6 +240,9 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
     if (!transfer.hosts) transfer.due = {};
   }
   if (!transfer.hosts) return;
+  if (transfer.awaits_every_site &&
+      node_.peers.misses_a_site([&](SiteId site) { return node_.peers.site_alive(site); }))
+    transfer.doubted_until = node_.clocks.awake() + kUdpIdle + kLinger + kMargin;
   recall_hosts(shard, transfer);
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);

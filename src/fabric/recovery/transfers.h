@@ -114,6 +114,7 @@ class Transfers {
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     Time lists_due{};
     Time doubted_until{};  // On the awake clock. A list may have lacked UDP flows, and no ledger has them.
+    bool awaits_every_site = false;  // Those flows' clients may be at a silent site.
     bool recalled_the_living = false;
     absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
   };

@@ -30,7 +30,7 @@ struct UdpHold {
   std::array<uint32_t, 3> unused;
   Seconds replied_at;  // Zero until its server has sent a datagram.
   uint32_t errors;     // Since the port closed.
-  uint32_t unused_too;
+  Seconds excused_at;  // Until then a block or a long split may have explained its client's silence.
   Seconds last_error_at;
   Seconds first_heard_at;  // Zero until the gate's sweep has met it.
 };

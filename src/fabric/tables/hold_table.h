@@ -33,8 +33,9 @@ class HoldTable {
     uint32_t version;
     NodeId owner;
     uint16_t shards;
-    uint16_t keeps_udp_votes_s;  // See kept_votes.h. It is 0 in the tables of earlier releases.
-    uint32_t lives;              // How many agents have used the table.
+    uint16_t keeps_udp_votes_s : 15;  // See kept_votes.h. It is 0 in the tables of earlier releases.
+    uint16_t has_shed_flows : 1;      // See shed_flows.h. Likewise.
+    uint32_t lives;                   // How many agents have used the table.
     uint32_t records_used;
     uint32_t last_hold_id;
     uint64_t ballot_offset_ms;  // The floor follows from this and the local time.

@@ -1,0 +1,39 @@
+#include "fabric/recovery/shed_flows.h"
+
+#include "hashing/mix.h"
+
+namespace ff {
+namespace {
+
+uint64_t bits_of(const Key& key) {
+  const uint64_t hash = remix(key.hash);
+  uint64_t bits = 0;
+  for (const int shift : {0, 6, 12, 18}) bits |= uint64_t{1} << (hash >> shift) % 64;
+  return bits;
+}
+
+}  // namespace
+
+void ShedFlows::add(const Key& key) {
+  words_[key.hash] |= bits_of(key);
+  end_at_ = node_.clocks.awake() + kUdpIdle;
+  header_.has_shed_flows = 1;
+  order_stores();
+}
+
+bool ShedFlows::matches(const Flow& flow) const {
+  if (flow.is_tcp() || udp_timeout_of(node_.settings.services, flow)) return false;
+  const Key key = node_.hasher.key(flow);
+  return !knows_all_ || (bits_of(key) & ~words_[key.hash]) == 0;
+}
+
+void ShedFlows::tick(bool clients_may_be_unheard) {
+  if (!any()) return;
+  if (clients_may_be_unheard) end_at_ = node_.clocks.awake() + kUdpIdle;
+  if (node_.clocks.awake() < end_at_) return;
+  header_.has_shed_flows = 0;
+  knows_all_ = true;
+  words_.release();
+}
+
+}  // namespace ff
