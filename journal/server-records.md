@@ -36,14 +36,12 @@ A TCP client that reconnects from one port within 20 s is now refused if the por
 
 ## What is left
 
-- The kernel goes on for 900 ms after its agent has stopped, and cannot know of a server's end meanwhile. Comparing the socket's cookie would end the players of a server that only reopens its socket. This is a known issue.
-- A restart still loses a `ct mark`. It belongs to the connection and not to its server, and a TCP hold has no room. This is a known issue too.
 - A container with no device on the host is known only by its hardware address. Its successor may get packets for up to 0.6 s, since one late answer no longer stops them.
-- A masqueraded flow is tied to its server only by a packet that did not wait for ARP.
-- A server on the host that is replaced at the same port with no claim still [passes for a restart](replaced-servers.md).
+
+Later entries cover [a server on the host](successor-on-the-host.md), [an agent that has stopped](replaced-as-the-agent-stops.md) and [marks](mark-lost-in-a-restart.md).
 
 ## Regressions
 
 The tester of this change found five cases that 0.5.0 served. Four have entries: [a restarted container's claim](repeated-claim.md), [an early UDP client](early-udp-client.md), [a new hardware address](new-hardware-address.md) and [a renumbered container](renumbered-container.md).
 
-The fifth is a known issue: the upgrade ends the players of a masquerading published port. Their holds name no target, and `resume` notes every such flow as answered by the host's own server. An untried cure is to bind a displaced flow if netfilter has seen a reply to it. Looking for a socket on the host would not do, since that server may have ended while the agent was away.
+The fifth is [the upgrade of a masquerading port](masqueraded-in-an-upgrade.md).

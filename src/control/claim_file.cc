@@ -61,7 +61,10 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
       continue;
     }
     if (claim.is_dormant) continue;
-    ports.targets[port] = {claim.targets, claim.server, claim.targeted_at};
+    ClaimedTarget& target = ports.targets[port] = {claim.targets, claim.server, claim.targeted_at};
+    if (claim.claimant.are_all_seen()) {
+      for (const ServerProcess& process : claim.claimant.processes) target.processes.push_back(process.id);
+    }
     ports.all[claim.claimant.backend].push_back(port.port);
   }
   return ports;

@@ -23,13 +23,6 @@ void require(bool holds, const std::string& problem) {
 }
 
 // One that waits for its parent to notice has ended.
-bool is_running(pid_t process) {
-  const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
-  if (handle.get() < 0) return errno != ESRCH;
-  pollfd ended{handle.get(), POLLIN};
-  return poll(&ended, 1, 0) <= 0;
-}
-
 bool is_foreign(const ServerProcess& process) {
   static const std::string own = pid_namespace();
   return process.id_space != 0 && std::to_string(process.id_space) != own;
@@ -130,6 +123,15 @@ void read_targets(const std::string& list, const Config& config, const Service& 
 }
 
 }  // namespace
+
+bool is_running(pid_t process) {
+  const Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+  if (handle.get() < 0) return errno != ESRCH;
+  pollfd ended{handle.get(), POLLIN};
+  return poll(&ended, 1, 0) <= 0;
+}
+
+bool Claimant::are_all_seen() const { return are_visible && std::ranges::none_of(processes, is_foreign); }
 
 bool Claimant::has_ended() const { return are_visible && std::ranges::none_of(processes, may_run); }
 

@@ -30,6 +30,7 @@ struct Claimant {
   bool are_visible = false;     // The agent can see each end, or knows that it is in a container.
 
   bool has_ended() const;
+  bool are_all_seen() const;
   bool are_all_unseen() const;  // They are in containers.
 };
 
@@ -53,6 +54,7 @@ struct ClaimRequest {
   ServerProcesses others_of(const Claimant& holder) const;
 };
 
+bool is_running(pid_t process);
 // This process's, as the parameter `pid_namespace` gives it. Empty if it is not known.
 std::string pid_namespace();
 

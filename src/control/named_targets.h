@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <map>
 #include <string>
@@ -22,6 +23,8 @@ struct ClaimedTarget {
   Targets targets;
   uint64_t server = 0;  // See HeldClaim.
   std::chrono::steady_clock::time_point targeted_at{};
+  // It ends with the last of these, unless there are none.
+  boost::container::small_vector<pid_t, 2> processes{};
 };
 // The packet thread copies and compares these at each change, so they lie in one piece.
 using ClaimedTargets = boost::container::flat_map<ServicePort, ClaimedTarget>;

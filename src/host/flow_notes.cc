@@ -32,7 +32,28 @@ FlowNotes::FlowNotes(const BpfObject& programs, bpf::HostState& state)
       flows_(programs.map<bpf::FlowKey, bpf::FlowTarget>("flow_targets_map")),
       questions_(programs.map<bpf::FlowKey, bpf::Question>("questions_map")),
       servers_(programs.map<bpf::PortKey, bool>("servers_map")),
-      news_(programs.map<uint32_t, bpf::FlowNews>("flow_news_map")) {}
+      news_(programs.map<uint32_t, bpf::FlowNews>("flow_news_map")),
+      dropped_(programs.map<bpf::FlowKey, bpf::Drops>("dropped_map")),
+      links_map_(programs.map<IpAddress, uint32_t>("target_links_map")) {}
+
+// A predecessor may have left some.
+const FlowNotes::Links& FlowNotes::links() {
+  if (links_) return *links_;
+  const auto all = links_map_.all();
+  return links_.emplace(all.begin(), all.end());
+}
+
+void FlowNotes::set_links(const Links& links) {
+  const Links& before = this->links();
+  for (const auto& [address, link] : before) {
+    if (!links.contains(address)) links_map_.erase(address);
+  }
+  for (const auto& [address, link] : links) {
+    const auto known = before.find(address);
+    if (known == before.end() || known->second != link) links_map_.try_put(address, link);
+  }
+  links_ = links;
+}
 
 bool FlowNotes::add_port(const bpf::PortKey& port, const bpf::Target& target) {
   if (target.origin == bpf::Origin::kNone) return true;
@@ -65,6 +86,21 @@ Duration FlowNotes::leave_as_asked(const Flow& flow, bool is_settled, bool is_do
   return is_doubted ? 1ms * (note.noted_at_ms - note.since_ms) : 0ms;
 }
 
+bool FlowNotes::is_unsettled(const Flow& flow) const {
+  return ports_.find(bpf::port_of(flow)) &&
+         !flows_.find(bpf::key_of(flow)).value_or(bpf::FlowTarget{}).is_settled;
+}
+
+bool FlowNotes::unmap_if_dropped(const Flow& flow) const {
+  const bpf::FlowKey key = bpf::key_of(flow);
+  std::optional<bpf::FlowTarget> note = dropped_.find(key) ? flows_.find(key) : std::nullopt;
+  return note && std::exchange(note->is_mapped, false) && flows_.try_put(key, *note);
+}
+
+std::optional<bpf::Question> FlowNotes::find_question(const Flow& flow, const bpf::Target& target) const {
+  return questions_.find(question_of(flow, target));
+}
+
 bool FlowNotes::has_had_own_server(const Flow& flow) const {
   const std::optional<bpf::Question> question = questions_.find(question_of(flow, {}));
   return question && question->is_players && question->asked == flow.service;
@@ -95,12 +131,15 @@ void FlowNotes::remind(std::span<const Led> flows) const {
   const uint32_t now = bpf::coarse_s();
   BpfBatch<bpf::FlowKey, bpf::Question> questions;
   BpfBatch<bpf::FlowKey, bpf::FlowTarget> notes;
-  for (const auto& [flow, target] : flows) {
+  for (const auto& [flow, target, mark, exit] : flows) {
     const bool has_target = target.origin != bpf::Origin::kNone;
     questions.add(question_of(flow, target), {.used_at_s = now,
+                                              .mark = mark,
+                                              .exit = exit,
                                               .asked = flow.service,
                                               .is_translated = has_target,
                                               .is_open = flow.is_tcp(),
+                                              .is_marked_if_tracked = mark != 0,
                                               .is_players = true,
                                               .was_answered = 1});
     if (has_target) notes.add(bpf::key_of(flow), note_for(flow, target));

@@ -2,6 +2,8 @@
 // kernel/targets.h. This is the packet thread's side of those maps.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "host/host_keys.h"
 #include "io/bpf_object.h"
 #include "packet/time.h"
@@ -14,15 +16,22 @@ class FlowNotes {
   struct Led {
     Flow flow;
     bpf::Target target;
+    uint32_t mark = 0;
+    bpf::Exit exit{};
   };
 
   FlowNotes(const BpfObject& programs, bpf::HostState& state);
 
   // Or no flow has had a target since the maps were made.
   bool are_in_use() const { return load_once(state_.has_targets) != 0; }
+  bool routes_by_marks() const { return load_once(state_.routed_marks) != 0; }
   // Before any flow is led there. False if the kernel has no room.
   bool add_port(const bpf::PortKey& port, const bpf::Target& target);
   void remove_port(const bpf::PortKey& port) const { ports_.erase(port); }
+  // Packets for these addresses are dropped once that device has gone.
+  using Links = absl::flat_hash_map<IpAddress, uint32_t>;
+  void set_links(const Links& links);
+  const Links& links();
 
   // Before a packet of the flow is given to the kernel. False if it must not be.
   bool lead(const Flow& flow, const bpf::Target& target) const;
@@ -30,6 +39,11 @@ class FlowNotes {
   Duration leave_as_asked(const Flow& flow, bool is_settled, bool is_doubted) const;
   // Its packets then come to the agent, and its target no longer speaks for it. False if it had none.
   bool forget(const Flow& flow) const;
+  // Whether its port has targets, and leave_as_asked() has yet to be told that it is settled.
+  bool is_unsettled(const Flow& flow) const;
+  // True if the firewall has dropped a packet that we had mapped. The next ones are left to the host's NAT.
+  bool unmap_if_dropped(const Flow& flow) const;
+  std::optional<bpf::Question> find_question(const Flow& flow, const bpf::Target& target) const;
   bool has_had_own_server(const Flow& flow) const;
   // The same client's last flow to another port of this target, which could not tell the two apart.
   std::optional<Flow> find_twin(const Flow& flow, const bpf::Target& target) const;
@@ -49,6 +63,9 @@ class FlowNotes {
   BpfMap<bpf::FlowKey, bpf::Question> questions_;
   BpfMap<bpf::PortKey, bool> servers_;
   BpfMap<uint32_t, bpf::FlowNews> news_;
+  BpfMap<bpf::FlowKey, bpf::Drops> dropped_;
+  BpfMap<IpAddress, uint32_t> links_map_;
+  std::optional<Links> links_;
   std::optional<uint32_t> news_seen_;
 };
 

@@ -1,6 +1,8 @@
 #include "host/host_servers.h"
 
+#include "control/claim_request.h"
 #include "fabric/tables/hold_table.h"
+#include "host/host_network.h"
 #include "host/older_targets.h"
 #include "packet/fragment.h"
 
@@ -14,6 +16,10 @@ constexpr Duration kDisplacedForGood = 2s;
 // The host's NAT may be about to lead a new flow's datagram to the port's next server.
 constexpr Duration kLedWithin = 100ms;
 
+bool is_settled(const Hold& hold) {
+  return hold.flow.is_tcp() ? !hold.unconfirmed() : hold.attempt != Hold::Attempt::kSent;
+}
+
 }  // namespace
 
 using bpf::Origin;
@@ -22,28 +28,53 @@ HostServers::HostServers(const Config& config, const BpfObject& programs, bpf::H
     : state_dir_(config.agent.state_dir),
       services_{config.settings.services},
       notes_(programs, state),
+      listeners_(state),
       anycast_(addresses_of(services_.in_force)) {}
 
 void HostServers::load() {
-  if (!std::exchange(is_loaded_, true)) records_.load();
+  if (std::exchange(is_loaded_, true)) return;
+  records_.load();
+  marks_.load();
 }
 
 void HostServers::resume(const Config& config, std::span<Hold> holds) {
   load();
   // A reboot leaves the files, and a blank table.
-  if (holds.empty()) records_.erase_if([](const ServerRecord&) { return true; });
+  if (holds.empty()) {
+    records_.erase_if([](const ServerRecord&) { return true; });
+    marks_.forget_ended([](const Flow&) { return nullptr; });
+  }
+  listeners_.resume(holds);
   convert_older_targets(config, holds, records_);
   // The number of a record that the file has lost must not come to mean another server.
   for (const Hold& hold : holds) {
     if (hold.id != HoldId::kNone && hold.server_number > ServerRecord::kClaimedAsAsked)
       records_.keep_number(bpf::port_of(hold.flow), hold.server_number);
   }
+  if (!holds.empty() && (forwards(true) || forwards(false))) bind_masqueraded(holds);
   records_.for_each([&](const ServerRecord& record) { notes_.add_port(record.port, record.target); });
   std::vector<FlowNotes::Led> flows;
   for (const Hold* hold : latest_udp_holds(holds, bpf::kMostKnownFlows)) {
     if (const std::optional<bpf::Target> target = target_of(*hold)) flows.push_back({hold->flow, *target});
   }
   notes_.remind(flows);
+}
+
+// Version 0.5.0 did not note such a flow's server.
+void HostServers::bind_masqueraded(std::span<Hold> holds) {
+  absl::flat_hash_map<Flow, TrackedFlow> all;
+  tracked_.for_each_masqueraded([&](const TrackedFlow& one) { all[one.flow] = one; });
+  if (all.empty()) return;
+  for (Hold& hold : holds) {
+    const auto found = hold.id != HoldId::kNone ? all.find(hold.flow) : all.end();
+    if (found != all.end() && target_of(hold) == bpf::Target{}) bind_if_masqueraded(hold, found->second);
+  }
+}
+
+// An entry that has not seen the flow's answers is of a rule that came after the host's own server.
+void HostServers::bind_if_masqueraded(Hold& hold, const TrackedFlow& tracked) {
+  if (tracked.is_masqueraded() && (tracked.was_answered || !is_settled(hold)))
+    bind(hold, {0, tracked.at_server.service, Origin::kLearnt, false});
 }
 
 void HostServers::set_services(MachineServices services) {
@@ -232,19 +263,94 @@ std::optional<bpf::Target> HostServers::target_of(const Hold& hold) const {
 }
 
 bool HostServers::prepare(Bytes packet, FindHold find_hold) {
-  if (!notes_.are_in_use()) return true;
-  take_learnt(find_hold);
   const Flow flow = parse_packet(packet, Direction::kToServer).flow;
-  const Hold* hold = find_hold(flow);
-  const std::optional<bpf::Target> target = hold != nullptr ? target_of(*hold) : std::nullopt;
+  if (flow.is_tcp() && !notes_.are_in_use()) return true;
+  take_learnt(find_hold);
+  Hold* hold = find_hold(flow);
+  if (hold == nullptr) return !notes_.are_in_use();
+  if (notes_.are_in_use() && is_settled(*hold) && target_of(*hold) == bpf::Target{} &&
+      notes_.is_unsettled(flow)) {
+    // The kernel cannot tell whose a masqueraded packet is once it has waited for ARP.
+    if (const std::optional<TrackedFlow> tracked = tracked_.find(flow)) bind_if_masqueraded(*hold, *tracked);
+  }
+  if (!flow.is_tcp()) check_listener(*hold);
+  const std::optional<bpf::Target> target = target_of(*hold);
   if (!target) return false;
-  if (target->origin != Origin::kNone) return notes_.lead(flow, *target);
+  if (!notes_.are_in_use()) return true;
+  if (target->origin != Origin::kNone) return lead(*hold, *target);
   // Linux tells nobody in time if its NAT leads a datagram to an address that it cannot find.
-  const bool is_settled = flow.is_tcp() ? !hold->unconfirmed() : hold->attempt != Hold::Attempt::kSent;
-  const ServerRecord* last = is_settled || flow.is_tcp() ? nullptr : records_.last_learnt(bpf::port_of(flow));
-  if (notes_.leave_as_asked(flow, is_settled, last != nullptr && !is_there(*last)) >= kLedWithin)
+  const ServerRecord* last =
+      is_settled(*hold) || flow.is_tcp() ? nullptr : records_.last_learnt(bpf::port_of(flow));
+  if (notes_.leave_as_asked(flow, is_settled(*hold), last != nullptr && !is_there(*last)) >= kLedWithin)
     unreached_.push_back(flow);
   return true;
+}
+
+bool HostServers::lead(const Hold& hold, const bpf::Target& target) {
+  const Flow& flow = hold.flow;
+  if (!notes_.lead(flow, target)) return false;
+  if (target.is_redirect()) {
+    if (is_settled(hold) && notes_.unmap_if_dropped(flow)) tracked_.restore(flow, target.server);
+  } else if (target.origin == Origin::kLearnt && flow.is_tcp() && hold.open() && notes_.routes_by_marks()) {
+    const std::optional<bpf::Question> question = notes_.find_question(flow, target);
+    if (question && question->is_marked_if_tracked) {
+      marks_.note(hold, question->mark, question->exit);
+    } else if (marks_.find(hold) != nullptr && (!question || question->mark == 0)) {
+      notes_.remind(std::array{way_of(hold, target)});
+    }
+  }
+  return true;
+}
+
+FlowNotes::Led HostServers::way_of(const Hold& hold, const bpf::Target& target) const {
+  const FlowMark* kept = marks_.find(hold);
+  if (kept == nullptr) return {hold.flow, target};
+  return {hold.flow, target, kept->mark, kept->exit};
+}
+
+// Ends a UDP flow whose datagram would reach the socket of its server's successor.
+void HostServers::check_listener(Hold& hold) {
+  UdpHold& udp = hold.udp;
+  if (udp.socket == UdpHold::kNoSocketYet && is_settled(hold)) udp.socket = UdpHold::kUnknownSocket;
+  const bool knows_socket = udp.socket != UdpHold::kNoSocketYet && udp.socket != UdpHold::kUnknownSocket;
+  if (!knows_socket && target_of(hold) == bpf::Target{}) choose_again(hold);
+  const std::optional<bpf::Target> target = target_of(hold);
+  if (!target || (target->origin != Origin::kNone && !target->is_local)) return;
+  const Endpoint& server = target->is_local ? target->server : hold.flow.service;
+  const auto [sockets_met, listener] = listeners_.find(server);
+  if (listener && listener->cookie != udp.socket) {
+    if (!knows_socket || may_be_restart(hold, *listener)) {
+      udp.sockets_user = listener->user;
+      udp.socket = listener->cookie;
+    } else if (!listeners_.has_socket_of(hold, server.port)) {
+      return hold.lose_server();
+    }
+  }
+  // Until then its datagrams keep coming to the agent.
+  if (udp.socket != UdpHold::kNoSocketYet) udp.sockets_met = sockets_met;
+}
+
+// A client that nobody has heard is still a newcomer. Any other can only be tied to its port's claim.
+void HostServers::choose_again(Hold& hold) {
+  const std::optional<ServerRecord> next = server_for_newcomers(bpf::port_of(hold.flow));
+  if (!next || (next->is_named() ? hold.udp.socket != UdpHold::kNoSocketYet
+                                 : next->claim == 0 || hold.server_number != kServerAsAsked))
+    return;
+  if (const std::optional<ServerNumber> number = number_of(*next)) hold.name_server(*number);
+}
+
+// Whether a new socket may be the flow's own server's. The claim book hears of a process's end too late.
+bool HostServers::may_be_restart(const Hold& hold, const UdpListener& listener) const {
+  if (listener.user != hold.udp.sockets_user) return false;
+  const bpf::PortKey port = bpf::port_of(hold.flow);
+  const ClaimedTarget* claim = claim_on(port);
+  if (claim == nullptr) return true;
+  if (const ServerRecord* own = records_.find(port, hold.server_number); own && own->claim == claim->server)
+    return claim->processes.empty() || std::ranges::any_of(claim->processes, is_running);
+  // The claim came after the flow, so the socket is the claimant's unless that listens elsewhere.
+  const bpf::Target own = target_of(hold).value_or(bpf::Target{});
+  const std::optional<bpf::Target> named = target_among(claim->targets, port, Origin::kClaim);
+  return named && !(named->is_local && named->server.port == (own.is_local ? own.server : port.end).port);
 }
 
 bool HostServers::take_learnt(FindHold find_hold) {
@@ -266,9 +372,28 @@ void HostServers::on_displaced(Hold& hold, const bpf::FlowNews& news) {
     tracked_.forget(flow);
   } else if (!flow.is_tcp()) {
     const std::optional<Duration> length = notes_.displaced_for(flow);
+    const bpf::Target own = target_of(hold).value_or(bpf::Target{});
+    const bool is_still_published = news.target.server != flow.service;
+    if (own.origin == Origin::kLearnt && !own.hides_player() && is_still_published && tracked_.is_able())
+      return void(displaced_.try_emplace(hold.id, Loss{flow, own.is_local ? Time{} : clock_now()}));
     if (length) unreached_.push_back(flow);
     if (length >= kDisplacedForGood) losses_[hold.id] = {flow, {}};
   }
+}
+
+// The host's NAT may spread a port over several servers, and choose afresh for a flow that it has forgotten.
+// The flow goes back to its own once that has been asked again, since its address may be another's by now.
+void HostServers::lead_back(FindHold find_hold, Time asked_since) {
+  if (displaced_.empty()) return;
+  absl::erase_if(displaced_, [&](const auto& one) {
+    const auto& [flow, since] = one.second;
+    if (since >= asked_since && since != Time{}) return false;
+    const Hold* hold = find_hold(flow);
+    if (hold == nullptr || hold->id != one.first) return true;
+    const std::optional<bpf::Target> target = target_of(*hold);
+    target ? tracked_.restore(flow, target->server) : unreached_.push_back(flow);
+    return true;
+  });
 }
 
 void HostServers::bind(Hold& hold, const bpf::Target& target) {
@@ -294,7 +419,7 @@ void HostServers::recognise(Bytes reply, FindHold find_hold) {
         sender != (target->origin != Origin::kNone ? server_of(*target, sent.is_tcp())
                                                    : bpf::server_key(service, sent.is_tcp(), true)))
       return false;
-    notes_.remind(std::array{FlowNotes::Led{hold->flow, *target}});
+    notes_.remind(std::array{way_of(*hold, *target)});
     return true;
   };
   for (const bpf::PortKey& port : records_.ports_of(sender)) {
@@ -310,13 +435,17 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
   const Time asked_since = watch_.asked_since();
   take_news();
   tell_waiting(find_hold, asked_since);
+  lead_back(find_hold, asked_since);
   records_.mend_file(now);
   if (now - tidied_at_ >= kBetweenTidyings && !records_.empty()) {
     tidied_at_ = now;
+    marks_.forget_ended(find_hold);
     changed_ports_.set();
     has_changes_ = true;
   }
   if (std::exchange(has_changes_, false)) visit_changed(holds);
+  // Only now has no note of a container's players been left for its successor.
+  if (const auto links = std::exchange(new_links_, std::nullopt)) notes_.set_links(*links);
   std::vector<Flow> lost;
   if (losses_.empty()) return lost;
   absl::erase_if(losses_, [&](const auto& one) {
@@ -332,6 +461,9 @@ void HostServers::take_news() {
   const std::vector<TargetNews> all = watch_.take_news();
   for (const TargetNews& news : all) {
     silent_.erase(news.address);
+    new_links().erase(news.address);
+    if (news.kind != TargetNews::Kind::kGone && news.link != 0 && watched_.contains(news.address))
+      new_links()[news.address] = news.link;
     if (news.kind == TargetNews::Kind::kGone) end_servers_at({news.address, news.last_seen});
     if (news.kind != TargetNews::Kind::kSilent || !watched_.contains(news.address)) continue;
     silent_[news.address] = clock_now();
@@ -390,6 +522,7 @@ void HostServers::list_watched() {
   for (const auto& [port, claim] : named_.of_claims) add(claim.targets);
   if (addresses == watched_) return;
   absl::erase_if(silent_, [&](const auto& one) { return !addresses.contains(one.first); });
+  absl::erase_if(new_links(), [&](const auto& one) { return !addresses.contains(one.first); });
   watched_ = addresses;
   watch_.watch(std::move(addresses));
 }

@@ -6,8 +6,10 @@
 #include <bitset>
 
 #include "control/config/config.h"
+#include "host/flow_marks.h"
 #include "host/flow_notes.h"
 #include "host/machine_services.h"
+#include "host/own_listeners.h"
 #include "host/server_records.h"
 #include "host/target_watch.h"
 #include "io/tracked_flows.h"
@@ -36,6 +38,7 @@ class HostServers {
 
   // Before a packet for a server is given to the kernel. False if it must not be.
   bool prepare(Bytes packet, FindHold find_hold);
+  void end_batch() { listeners_.end_batch(); }
   // Gives the holds the servers that the host's NAT has chosen. False if there was no news.
   bool take_learnt(FindHold find_hold);
   // Tells the kernel whose player a server's packet is for, if it is for one.
@@ -72,11 +75,20 @@ class HostServers {
   bool is_there(const ServerRecord& record) const;
   bool is_there(const Hold& hold) const { return target_of(hold).has_value(); }
   bool has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const;
+  void check_listener(Hold& hold);
+  void choose_again(Hold& hold);
+  bool may_be_restart(const Hold& hold, const UdpListener& listener) const;
+  FlowNotes::Led way_of(const Hold& hold, const bpf::Target& target) const;
+  bool lead(const Hold& hold, const bpf::Target& target);
+  void bind_masqueraded(std::span<Hold> holds);
+  void bind_if_masqueraded(Hold& hold, const TrackedFlow& tracked);
+  void lead_back(FindHold find_hold, Time asked_since);
   void on_displaced(Hold& hold, const bpf::FlowNews& news);
   void bind(Hold& hold, const bpf::Target& target);
   bool is_outdated(const ClaimedTarget& claim) const;
   void follow_names(ServerRecord& record) const;
   void take_news();
+  FlowNotes::Links& new_links() { return new_links_ ? *new_links_ : new_links_.emplace(notes_.links()); }
   void tell_waiting(FindHold find_hold, Time asked_since);
   void end_servers_at(const ReplacedTarget& target);
   void forget_ended_containers();
@@ -90,6 +102,8 @@ class HostServers {
   NamedTargets named_;
   ServerRecords records_{state_dir_};
   FlowNotes notes_;
+  OwnListeners listeners_;
+  FlowMarks marks_{state_dir_};
   TrackedFlows tracked_;
   TargetWatch watch_{state_dir_};
   bool is_loaded_ = false;
@@ -104,7 +118,9 @@ class HostServers {
   bool has_changes_ = false;
   Time tidied_at_{};
   absl::flat_hash_map<HoldId, Loss> losses_;
-  absl::flat_hash_map<HoldId, Loss> waiting_;  // When each first sent to its silent server.
+  absl::flat_hash_map<HoldId, Loss> waiting_;    // When each first sent to its silent server.
+  absl::flat_hash_map<HoldId, Loss> displaced_;  // When the host's NAT first chose another server for each.
+  std::optional<FlowNotes::Links> new_links_;
   Time asked_since_{};
   std::vector<Flow> unreached_;
   Time ends_due_{};

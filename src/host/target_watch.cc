@@ -118,6 +118,7 @@ void TargetWatch::on_answer(const NeighbourAnswer& answer) {
     }
     if (!station.is_known || (station.link == 0 && link != 0)) {
       station = {answer.address, answer.device, link, *answer.hardware_address, true, true};
+      server.told.reset();
       is_saved_ = false;
     }
   } else if (server.has_rival || !station.is_known) {
@@ -209,7 +210,7 @@ void TargetWatch::note_gone(Server& server) {
 void TargetWatch::tell(Server& server, TargetNews::Kind kind) {
   if (std::exchange(server.told, kind) == kind) return;
   const std::scoped_lock lock(mutex_);
-  news_.push_back({kind, server.station.address, server.seen_at});
+  news_.push_back({kind, server.station.address, server.seen_at, server.station.link});
   has_news_ = true;
   if (kind == TargetNews::Kind::kGone) has_open_ends_ = true;
 }

@@ -22,6 +22,7 @@ struct TargetNews {
   Kind kind;
   IpAddress address;
   std::chrono::steady_clock::time_point last_seen;
+  uint32_t link;  // The host's end of it, or 0.
 };
 
 class TargetWatch {

@@ -53,6 +53,7 @@ struct Hand {
   SlotKey slot_key;
   uint32_t slot_version;
   uint32_t service;  // Of that slot's hold.
+  uint32_t socket_number;
   int verdict;
   bool has_target;
   bool lacks_target;

@@ -62,6 +62,7 @@ struct Target {
   bool operator==(const Target&) const = default;
   // The host's NAT also gives the player another address, so only that NAT can lead the flow.
   bool hides_player() const { return origin == Origin::kLearnt && !is_local && device == 0; }
+  bool is_redirect() const { return origin == Origin::kLearnt && is_local; }
 
   uint32_t device = 0;  // That leads to a learnt one which is not local.
   Endpoint server;
@@ -123,10 +124,13 @@ struct Question {
   uint32_t was_answered = 0;          // By a local server, at any time.
 };
 
+constexpr uint32_t kNoSocketsNumber = 1;
+
 // Both the agent and the kernel read and write this in place.
 struct HostState {
   uint32_t has_targets = 0;
   uint32_t news = 0;          // How many FlowNews there have been.
+  uint32_t sockets_met = 0;   // The number of the newest: see own_sockets.h.
   uint32_t agent_at_s = 0;    // When the agent last looked at the network.
   uint32_t routed_marks = 0;  // The bits of a mark that the host's routing rules look for.
 };

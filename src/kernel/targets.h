@@ -11,6 +11,9 @@
 BPF_MAP_WITH_FLAGS(targeted_ports, ff::bpf::PortKey, bool, BPF_MAP_TYPE_HASH, ff::bpf::kMostTargets,
                    BPF_F_NO_PREALLOC);
 BPF_MAP(flow_targets, ff::bpf::FlowKey, ff::bpf::FlowTarget, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostKnownFlows);
+// By a container's address: the host's end of its link, which goes with it.
+BPF_MAP_WITH_FLAGS(target_links, ff::IpAddress, uint32_t, BPF_MAP_TYPE_HASH, 16 * ff::bpf::kRecent,
+                   BPF_F_NO_PREALLOC);
 BPF_QUEUE(flow_news, ff::bpf::FlowNews, 4 * ff::bpf::kRecent);
 
 namespace ff::bpf {

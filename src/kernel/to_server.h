@@ -23,17 +23,41 @@ BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
   hand.flow = {flow.client, flow.service, flow.is_tcp()};
   if (!is_on_targeted_port(hand.flow)) return false;
   const FlowTarget* known = flow_targets.find(hand.flow);
-  return known == nullptr || known->is_doubted;
+  if (known == nullptr || known->is_doubted) return true;
+  // If the firewall drops untracked packets, the agent reminds the host's NAT of the flow.
+  return known->is_mapped && known->target.is_redirect() && dropped.find(hand.flow) != nullptr;
+}
+
+// Sets `hand.socket_number` for `hand.flow`. It is 0 unless that is by UDP, and for the host itself.
+[[gnu::noinline]] static inline void numbering(__sk_buff* skb, Hand& hand) {
+  hand.socket_number = 0;
+  if (hand.flow.is_tcp != 0) return;
+  const FlowTarget* known = find_flow_target(hand.flow);
+  const bool has_target = known != nullptr && known->target.origin != Origin::kNone;
+  if (has_target && !known->target.is_local) return;
+  hand.target.server = hand.flow.end;
+  if (has_target) hand.target.server = known->target.server;
+  number_socket(skb, hand, hand.target.server);
+}
+
+// The next container may have its address before the agent knows that.
+[[gnu::noinline]] static inline bool has_lost_link(__sk_buff* skb, const Target& target) {
+  constexpr long kNoDevice = -19;
+  const uint32_t* link = target_links.find(target.server.address);
+  uint32_t bytes = 1;
+  return link != nullptr && call<BPF_FUNC_check_mtu>(skb, *link, &bytes, 0, uint64_t{0}) == kNoDevice;
 }
 
 // For a player's packet, whose ends are in `hand.flow`. The host's NAT and firewall see each SYN for a
 // published port.
-[[gnu::noinline]] static inline void find_target(Hand& hand, bool is_syn, bool is_error) {
+[[gnu::noinline]] static inline void find_target(__sk_buff* skb, Hand& hand, bool is_syn, bool is_error) {
   const FlowTarget* known = find_flow_target(hand.flow);
   if (known == nullptr) return;
   const Target& target = known->target;
   const bool is_learnt = target.origin == Origin::kLearnt;
-  if (target.origin == Origin::kNone || target.hides_player() || (is_learnt && is_syn)) return;
+  if (target.origin == Origin::kNone || (is_learnt && is_syn)) return;
+  if (has_lost_link(skb, target)) return void(hand.turn.step = Step::kDrop);
+  if (target.hides_player()) return;
   hand.turn = {target.device, target.server, Step::kNone, target.is_local};
   hand.has_target = true;
   if (!known->is_mapped && !(is_error && !target.is_local)) return;
@@ -81,7 +105,7 @@ inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& pla
     hand.flow = {packet.source, packet.destination, packet.is_tcp()};
     hand.turn.to = packet.destination;
     skb->tc_index = kAsIs | packet.destination.port;
-    find_target(hand, is_syn(packet), packet.is_error);
+    find_target(skb, hand, is_syn(packet), packet.is_error);
     follow_connected_socket(skb, hand);
     if (!packet.is_error && (!packet.is_tcp() || is_syn(packet) || hand.turn.step != Step::kNone))
       note_turn(skb, hand, (packet.flags & tcp::kRst) != 0);

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pytest
 from echo_matches import TOLD, Match, Player, answers, claim, is_claimed, matches_lab
 from harness import ECHO_PORT, Lab, let_nodes_look, wait_until
-from strict_host import HOST, TCP, UDP, V4, nat_rules, restart_agent, shell
+from strict_host import HOST, TCP, UDP, V4, exchange, nat_rules, restart_agent, shell
 
 
 @pytest.fixture(scope="module")
@@ -32,12 +32,7 @@ def test_a_restarted_container_keeps_the_claim_that_it_has_repeated(lab: Lab) ->
     assert player.ask() == TOLD
 
 
-class UnservedError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=UnservedError, reason="docs/known-issues.md")
-def test_known_issue_an_early_client_is_let_in_unless_a_server_has_heard_it(lab: Lab) -> None:
+def test_an_early_client_is_let_in_unless_a_server_has_heard_it(lab: Lab) -> None:
     match = Match(lab, 22)
     claim(lab, 7423, [], f"--owner={match.name}")
     let_nodes_look()
@@ -52,8 +47,7 @@ def test_known_issue_an_early_client_is_let_in_unless_a_server_has_heard_it(lab:
     match.claim(7422)
     match.claim(7423)
     assert heard.ask() == TOLD
-    if answers(early) != {match.name}:
-        raise UnservedError
+    assert answers(early) == {match.name}
 
 
 def test_a_new_hardware_address_ends_nothing(lab: Lab) -> None:
@@ -91,19 +85,19 @@ def test_players_of_a_former_address_are_told_while_newcomers_play(lab: Lab) -> 
         wait_until(is_told, "an error", patience_s=10)
 
 
-class EndedError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues.md")
-def test_known_issue_a_masqueraded_flow_with_no_target_outlives_a_restart(lab: Lab) -> None:
+def test_a_masqueraded_flow_with_no_target_outlives_a_restart(lab: Lab) -> None:
     """Its only datagram waits for ARP, which leaves its hold as 0.5.0 leaves all such holds."""
     match = Match(lab, 27)
-    shell(lab, "nft add rule inet docker out ip daddr 172.17.0.27 masquerade; ip neighbour flush dev docker0")
-    with nat_rules(lab, f"udp dport 7427 dnat ip to {match.targets[0]}"):
-        player = Player(lab, UDP, 7427)
-        player.socket.send(b"join")
-        assert player.socket.recv(10) == b"join"
+    shell(lab, "nft add rule inet docker out ip daddr 172.17.0.27 masquerade")
+
+    def join(kind: int) -> Player:
+        shell(lab, "ip neighbour flush dev docker0")
+        player = Player(lab, kind, 7427)
+        assert exchange(player.socket, b"join") == b"join"
+        return player
+
+    with nat_rules(lab, f"meta l4proto {{ tcp, udp }} th dport 7427 dnat ip to {match.targets[0]}"):
+        players = [join(kind) for kind in (UDP, TCP)]
         restart_agent(lab)
-        if player.ask() == TOLD:
-            raise EndedError
+        for player in players + [join(kind) for kind in (UDP, TCP)]:
+            assert exchange(player.socket, b"move") == b"move"

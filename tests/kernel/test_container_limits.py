@@ -8,17 +8,13 @@ import time
 from collections.abc import Iterator
 
 import pytest
-from echo_matches import TOLD, Match, Player, claim, matches_lab
+from echo_matches import Match, Player, claim, matches_lab
 from harness import ECHO_PORT, Lab, readable
 from one_host import SilenceError, firewall
-from strict_host import HOST, PORTS, TCP, UDP, flush_conntrack, nat_rules, restart_agent, shell
+from strict_host import HOST, PORTS, TCP, shell
 
 
 class PassedError(Exception):
-    pass
-
-
-class WrongEndError(Exception):
     pass
 
 
@@ -56,19 +52,6 @@ def test_known_issue_a_container_behind_a_gateway_is_missed_when_it_vanishes(lab
         raise SilenceError
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues.md")
-def test_known_issue_a_redirect_outlives_a_restart_though_untracked_packets_are_dropped(lab: Lab) -> None:
-    with firewall(lab, HOST, "input", f"tcp dport {ECHO_PORT} ct state untracked drop"):
-        player = Player(lab, TCP, PORTS["redirect"])
-        assert player.ask() == 0
-        restart_agent(lab)
-        with contextlib.suppress(ConnectionError):
-            player.socket.send(b"?")
-            if readable([player.socket], 1) and player.socket.recv(1) == b"?":
-                return
-        raise SilenceError
-
-
 @pytest.mark.xfail(strict=True, raises=LostPacketError, reason="docs/known-issues.md")
 def test_known_issue_a_new_device_loses_nothing_when_it_gets_the_agents_filter(lab: Lab) -> None:
     """It has many tries, since the sender must be running in those few milliseconds."""
@@ -82,16 +65,3 @@ def test_known_issue_a_new_device_loses_nothing_when_it_gets_the_agents_filter(l
         device = json.loads(shell(lab, f"ip -json -statistics link show new{number}"))[0]
         if device["stats64"]["tx"]["packets"] < sent:
             raise LostPacketError
-
-
-@pytest.mark.xfail(strict=True, raises=WrongEndError, reason="docs/known-issues.md")
-def test_known_issue_a_spread_ports_udp_flow_outlives_the_nats_memory(lab: Lab) -> None:
-    Match(lab, 4)
-    choices = f"0: 172.17.0.2 . {ECHO_PORT}, 1: 172.17.0.4 . {ECHO_PORT}"
-    with nat_rules(lab, f"udp dport 7451 dnat ip to numgen inc mod 2 map {{ {choices} }}"):
-        player = Player(lab, UDP, 7451)
-        assert player.ask() != TOLD
-        for _ in range(4):
-            flush_conntrack(lab)
-            if player.ask() == TOLD:
-                raise WrongEndError

@@ -1,17 +1,16 @@
 """What the kernel, netfilter and the disk remember or forget of a flow gives it no other server."""
 
-import contextlib
 import socket
-import subprocess
 import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from echo_matches import TOLD, Match, Player, answers, at, claim, is_claimed, matches_lab
-from harness import PROGRAM, Lab, readable, wait_until
-from strict_host import HOST, TCP, UDP, V4, flush_conntrack, nat_rules, restart_agent
+from echo_matches import TOLD, Match, Player, answers, at, claim, matches_lab
+from harness import ECHO_PORT, Lab, wait_until
+from one_host import firewall
+from strict_host import HOST, PORTS, TCP, UDP, V4, V6, flush_conntrack, nat_rules, restart_agent
 
 BOX = "container 0 0"
 
@@ -90,31 +89,22 @@ def test_nobody_joins_a_match_while_its_release_waits_for_etcd(lab: Lab, match: 
         assert Player(lab, UDP, 7435).ask() == TOLD
 
 
-class ReachedTheNextServerError(Exception):
-    pass
+def test_a_spread_ports_udp_flows_outlive_the_nats_memory(lab: Lab, match: Match) -> None:
+    choices = f"0: 172.17.0.2 . {ECHO_PORT}, 1: 172.17.0.3 . {ECHO_PORT}"
+    with nat_rules(lab, f"udp dport 7451 dnat ip to numgen inc mod 2 map {{ {choices} }}"):
+        players = [Player(lab, UDP, 7451) for _ in range(3)]
+        servers = [player.ask() for player in players]
+        assert set(servers) == {0, match.name}
+        for _ in range(2):
+            flush_conntrack(lab)
+            assert [player.ask() for player in players] == servers
 
 
-@pytest.mark.xfail(strict=True, raises=ReachedTheNextServerError, reason="docs/known-issues.md")
-def test_known_issue_a_server_that_is_replaced_as_its_agent_stops_passes_on_no_player(lab: Lab) -> None:
-    """It has several tries, since each must fit into the 900 ms for which the kernel goes on alone."""
-    for port in range(7440, 7446):
-        with contextlib.ExitStack() as stack:
-            process = stack.enter_context(subprocess.Popen(["cat"], stdin=subprocess.PIPE))
-            first, following = (stack.enter_context(lab.open(V4, UDP, place=HOST)) for _ in range(2))
-            player = stack.enter_context(lab.connect(V4, UDP, port=port))
-            words = ["claim", port, "--config", lab.backend(0, 0)["config"], "--while", process.pid]
-            lab.start(HOST, PROGRAM, *words)
-            wait_until(lambda port=port: is_claimed(lab, port), "the claim")
-            first.bind(("", port))
-            for _ in range(30):
-                player.send(b"move")
-                first.sendto(*first.recvfrom(10))
-                player.recv(10)
-                readable([], 0.01)
-            with lab.frozen(lab.backend(0, 0)):
-                process.communicate()
-                first.close()
-                following.bind(("", port))
-                player.send(b"move")
-                if readable([following], 0.3):
-                    raise ReachedTheNextServerError
+def test_a_redirect_outlives_a_restart_and_a_flush_though_untracked_packets_are_dropped(lab: Lab) -> None:
+    with firewall(lab, HOST, "input", f"th dport {ECHO_PORT} ct state untracked drop"):
+        players = [Player(lab, kind, PORTS["redirect"], family) for kind in (TCP, UDP) for family in (V4, V6)]
+        assert answers(players * 2) == {0}
+        for fault in (restart_agent, flush_conntrack):
+            flush_conntrack(lab)
+            fault(lab)
+            assert answers(players * 2) == {0}

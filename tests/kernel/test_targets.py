@@ -18,7 +18,6 @@ from harness import (
     assert_echoes,
     let_nodes_look,
     read_greeting,
-    readable,
     wait_until,
 )
 from running_clock import rest
@@ -367,24 +366,18 @@ def test_a_containers_replies_follow_a_route_that_a_mark_has_chosen(
                 talk(*ends)
 
 
-class LostMarkError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LostMarkError, reason="docs/known-issues.md")
-def test_known_issue_a_connections_mark_outlives_a_restart(lab: Lab) -> None:
+def test_a_connections_mark_outlives_a_restart(lab: Lab) -> None:
     with (
         nat_rules(lab, f"tcp dport 7318 dnat ip to {at(2)[0]}"),
         routed_by_mark(lab, BY_CONNECTION),
         joined(lab, V4, TCP, 7318) as (player, server),
     ):
         talk(player, server)
-        restart_agent(lab)
-        server.send(b"state")
-        with contextlib.suppress(ConnectionResetError):
-            if readable([player], 1) and player.recv(10) == b"state":
-                return
-        raise LostMarkError
+        for first, second in ((server, player), (player, server)):
+            restart_agent(lab)
+            first.send(b"state")
+            assert second.recv(10) == b"state"
+            talk(player, server)
 
 
 def test_a_firewall_that_rejects_the_copies_of_those_replies_ends_no_connection(lab: Lab) -> None:

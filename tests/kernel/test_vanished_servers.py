@@ -208,19 +208,3 @@ def test_nor_do_they_if_it_is_replaced_at_once(lab: Lab, port: int, first: str, 
             assert following.recv(10) == b"new"
             assert count_told([old], 5) == 1
             assert not select.select([following], [], [], 0)[0]
-
-
-class ReachedTheNextServerError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ReachedTheNextServerError, reason="journal/replaced-servers.md")
-def test_known_issue_a_successor_at_the_same_address_and_port_gets_no_old_player(lab: Lab) -> None:
-    """A server that restarts and resumes its match makes the same calls, and is owed its players."""
-    with lab.connect(V4, UDP, port=7325) as quiet:
-        for is_successor in (False, True):
-            with lab.open(V4, UDP, place=HOST) as server:
-                server.bind(("", 7325))
-                quiet.send(b"move")
-                if select.select([server], [], [], 5)[0] and is_successor:
-                    raise ReachedTheNextServerError

@@ -34,6 +34,9 @@ struct LentHold {
            move(numbers.client_acked, from.client_acked, to.client_acked);
   }
 
+  // A UDP flow has this in place of its numbers.
+  uint32_t sockets_met() const { return load_once(numbers.client_next); }
+
   LeftAt& left_at(Direction direction) {
     return direction == Direction::kToServer ? head.key.left_at : reply_left_at;
   }

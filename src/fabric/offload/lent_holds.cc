@@ -25,6 +25,7 @@ bool is_merely_open(const Hold& hold) {
 }
 
 LentHold::Numbers numbers_of(const Hold& hold) {
+  if (!hold.flow.is_tcp()) return {.client_next = hold.udp.sockets_met};
   return {hold.client_next, hold.client_acked, hold.server_next, hold.server_acked};
 }
 

@@ -27,7 +27,13 @@ inline bool is_bare_ack(const Packet& packet) {
 
 // What only a UDP flow's hold has. The table's format fixes each field's place, hence the gaps.
 struct UdpHold {
-  std::array<uint32_t, 3> unused;
+  static constexpr uint32_t kUnknownSocket = 0;
+  static constexpr uint32_t kNoSocketYet = UINT32_MAX;
+
+  // These three are for a server on the host itself: see host/own_listeners.h.
+  uint32_t socket;
+  uint32_t sockets_met;
+  uint32_t sockets_user;
   Seconds replied_at;  // Zero until its server has sent a datagram.
   uint32_t errors;     // Since the port closed.
   Seconds excused_at;  // Until then a block or a long split may have explained its client's silence.
@@ -189,7 +195,10 @@ struct Hold {
   }
   // A client that a server's RST has missed may still be open.
   bool finished() const { return state == State::kFinished; }
-  uint32_t latest_isn() const { return open() || attempt == Attempt::kNone ? isn : attempt_isn; }
+  uint32_t latest_isn() const {
+    if (!flow.is_tcp()) return 0;
+    return open() || attempt == Attempt::kNone ? isn : attempt_isn;
+  }
 
  private:
   void hear_client(Seconds now);

@@ -206,7 +206,7 @@ Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until, Serve
   Hold& hold = records_[record];
   hold = {.flow = key.flow, .backend = backend, .keep_until = keep_until};
   hold.name_server(server);
-  if (!key.flow.is_tcp()) hold.attempt = Hold::Attempt::kSent;
+  if (!key.flow.is_tcp()) hold.attempt = Hold::Attempt::kSent, hold.udp.socket = UdpHold::kNoSocketYet;
   std::atomic_thread_fence(std::memory_order_release);  // For a crash, and for a preview.
   header_.records_used = std::max(header_.records_used, record + 1);
   order_stores();

@@ -1,0 +1,39 @@
+// A UDP server on the host itself may close its socket at any moment, and another may bind the port. So a
+// flow's hold names the socket that hears it. The kernel numbers each socket that it meets, and leaves a
+// datagram to the agent if the socket is newer than the hold's last check: see kernel/own_sockets.h.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fabric/tables/hold.h"
+#include "io/udp_listeners.h"
+#include "kernel/host_maps.h"
+
+namespace ff {
+
+class OwnListeners {
+ public:
+  struct Found {
+    uint32_t sockets_met;  // By the kernel, before this was looked for.
+    std::optional<UdpListener> listener;
+  };
+
+  explicit OwnListeners(bpf::HostState& state) : state_(state) {}
+
+  // For an agent with new maps, whose numbers must be newer than these holds.
+  void resume(std::span<const Hold> holds);
+  Found find(const Endpoint& server);
+  // Whether the hold's socket is still open, or one that is connected to its client. Several may share a
+  // port.
+  bool has_socket_of(const Hold& hold, uint16_t port);
+  // Those two keep their answers for one batch of packets.
+  void end_batch();
+
+ private:
+  bpf::HostState& state_;
+  UdpListeners listeners_;
+  absl::flat_hash_map<Endpoint, Found> found_;
+  absl::flat_hash_map<uint16_t, std::vector<UdpListener>> at_ports_;
+};
+
+}  // namespace ff

@@ -1,0 +1,35 @@
+// The UDP sockets in this network namespace. A kernel without `udp_diag` shows none.
+#pragma once
+
+#include <linux/inet_diag.h>
+
+#include <optional>
+#include <vector>
+
+#include "io/descriptor.h"
+#include "packet/address.h"
+
+namespace ff {
+
+struct UdpListener {
+  uint32_t cookie = 0;  // Linux gives the next socket another.
+  uint32_t user = 0;
+  uint16_t peer_port = 0;  // If it is connected.
+};
+
+class UdpListeners {
+ public:
+  UdpListeners();
+
+  // One that takes new clients' datagrams there.
+  std::optional<UdpListener> find(const Endpoint& server) const;
+  // At any address. This is slow.
+  std::vector<UdpListener> all_at(uint16_t port) const;
+
+ private:
+  void ask(const inet_diag_req_v2& request, uint16_t flags, std::vector<UdpListener>& found) const;
+
+  Descriptor socket_;
+};
+
+}  // namespace ff

@@ -1,0 +1,134 @@
+"""A UDP server that restarts keeps its players. Another that listens in its place gets none of them."""
+
+import contextlib
+import os
+import socket
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+from echo_matches import TOLD, Match, Player, answers, claim, hand_over, is_claimed, matches_lab
+from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
+from strict_host import HOST, UDP, V4, V6, agent_status, restart_agent, shell
+
+NOBODY = 65534
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with matches_lab(tmp_path_factory.mktemp("successors")) as running:
+        yield running
+
+
+def listen(lab: Lab, port: int, user: int = 0) -> socket.socket:
+    server: socket.socket = lab.open(V6, UDP, place=HOST)
+    os.fchown(server.fileno(), user, -1)
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    server.bind(("::", port))
+    return server
+
+
+def play(server: socket.socket, players: list[Player]) -> None:
+    for player in players * 3:
+        player.socket.send(b"move")
+        server.sendto(*server.recvfrom(10))
+        assert player.socket.recv(10) == b"move"
+        readable([], 0.005)
+
+
+def join(lab: Lab, server: socket.socket) -> list[Player]:
+    """Their packets pass in the kernel."""
+    players = [Player(lab, UDP, server.getsockname()[1], family) for family in (V4, V6)]
+
+    def are_lent() -> bool:
+        before = agent_status(lab)["counters"]["kernel_packets"]
+        play(server, players)
+        readable([], 0.05)
+        return bool(agent_status(lab)["counters"]["kernel_packets"] >= before + 6 * len(players))
+
+    wait_until(are_lent, "the kernel has them")
+    return players
+
+
+def assert_told(players: list[Player], successor: socket.socket) -> None:
+    for player in players:
+        player.socket.send(b"move")
+        assert readable([player.socket, successor], 10)
+        assert not readable([successor], 0)
+    assert answers(players) == {TOLD}
+    assert not readable([successor], 0)
+
+
+@pytest.mark.parametrize(("port", "is_owned"), [(7460, False), (7461, True)])
+def test_a_server_that_restarts_keeps_its_players(lab: Lab, port: int, is_owned: bool) -> None:
+    if is_owned:
+        claim(lab, port, [], "--owner=match")
+    with listen(lab, port) as first:
+        players = join(lab, first)
+    with listen(lab, port) as restarted:
+        play(restarted, players)
+
+
+def test_a_claimant_and_another_user_get_no_players_of_a_server_that_had_no_claim(lab: Lab) -> None:
+    with listen(lab, 7462) as first, listen(lab, 7463) as second:
+        players = [join(lab, server) for server in (first, second)]
+        restart_agent(lab)
+        play(first, players[0])
+        hand_over(lab)
+    with listen(lab, 7462) as claimant, listen(lab, 7463, NOBODY) as stranger:
+        claim(lab, 7462, [], "--owner=next")
+        for old, successor in zip(players, (claimant, stranger), strict=True):
+            join(lab, successor)
+            assert_told(old, successor)
+
+
+def test_a_server_that_claims_late_and_opens_another_socket_keeps_its_players(lab: Lab) -> None:
+    with listen(lab, 7464) as first:
+        players = join(lab, first)
+        claim(lab, 7464, [], "--owner=late")
+        play(first, players)
+        with listen(lab, 7464) as newest:
+            play(newest, players)
+
+
+def test_a_server_that_is_replaced_as_its_agent_stops_passes_on_no_player(lab: Lab) -> None:
+    """It has several tries, since each must fit into the 900 ms for which the kernel goes on alone."""
+    for port in range(7440, 7443):
+        with contextlib.ExitStack() as stack:
+            process = stack.enter_context(subprocess.Popen(["cat"], stdin=subprocess.PIPE))
+            words = ["claim", port, "--config", lab.backend(0, 0)["config"], "--while", process.pid]
+            lab.start(HOST, PROGRAM, *words).stdout.readline()
+            assert is_claimed(lab, port)
+            first = stack.enter_context(listen(lab, port))
+            players = join(lab, first)
+            with lab.frozen(lab.backend(0, 0)):
+                process.communicate()
+                first.close()
+                following = stack.enter_context(listen(lab, port))
+                for player in players:
+                    player.socket.send(b"move")
+                assert not readable([following], 0.3)
+            assert answers(players) == {TOLD}
+            assert not readable([following], 0)
+
+
+def test_nor_does_a_container(lab: Lab) -> None:
+    """Its successor has the same hardware address, as Docker may give it."""
+    first, following = Match(lab, 31, "02:42:ac:11:00:1f"), Match(lab, 32)
+    claim(lab, 7465, ["172.17.0.31:7465"])
+    with contextlib.ExitStack() as stack:
+        places = [f"container 0 {match.name}" for match in (first, following)]
+        servers = [stack.enter_context(lab.open(V4, UDP, place=place)) for place in places]
+        for server in servers:
+            server.bind(("", 7465))
+        player = Player(lab, UDP, 7465)
+        let_nodes_look()
+        play(servers[0], [player] * 5)
+        with lab.frozen(lab.backend(0, 0)):
+            script = f"""ip link delete {first.link}; nsenter -t {following.server.pid} -n sh -ec '
+                ip link set eth0 address 02:42:ac:11:00:1f; ip address add 172.17.0.31/24 dev eth0'"""
+            shell(lab, script)
+            player.socket.send(b"move")
+            assert not readable([servers[1]], 0.2)
+        assert player.ask() == TOLD
+        assert not readable([servers[1]], 0)
