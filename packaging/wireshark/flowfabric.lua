@@ -101,6 +101,9 @@ local MESSAGES = {
   { "GetNetworks", "with_udp" },
   { "Networks", "at bits:bytes" },
   { "LastHold", "hold" },
+  { "Settle", "id flow:flow host" },
+  { "Settled", "id host" },
+  { "Reused", "id" },
 }
 local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.

@@ -7,7 +7,7 @@
 namespace ff {
 namespace {
 
-constexpr uint32_t kAddresses = 40;
+constexpr size_t kAddresses = 40;
 
 void send_from_each_address(WiredFabric& fabric, uint16_t port) {
   for (uint32_t address = 1; address <= kAddresses; ++address) {
@@ -34,19 +34,80 @@ TEST(AddressAffinity, CountsAUdpFlowThatGoesOneWay) {
   }
 }
 
-TEST(KnownIssueAffinity, HoldsForFirstFlowsThatEnterAtTwoSites) {
+struct NearestWithAffinity : testing::Test {
+  explicit NearestWithAffinity(Shape shape = {}) : fabric(50'000, std::nullopt, std::move(shape)) {
+    fabric.settings.services.front().affinity = Affinity::kAddress;
+    fabric.settings.services.front().placement = Placement::kNearest;
+    for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
+    fabric.run_for(6s);
+  }
+
+  // Returns how many addresses have reached two hosts.
+  size_t split_addresses(size_t flows) {
+    fabric.run_for(500ms);
+    std::set<std::pair<uint32_t, uint32_t>> hosts;
+    std::set<std::pair<uint32_t, uint16_t>> served;
+    for (const WiredFabric::Sent& sent : fabric.to_servers) {
+      const Endpoint client = parse_packet(sent.bytes, Direction::kToServer).flow.client;
+      hosts.emplace(client.address.low32(), sent.host);
+      served.emplace(client.address.low32(), client.port);
+    }
+    EXPECT_EQ(served.size(), flows);
+    return hosts.size() - kAddresses;
+  }
+
+  void open_at(uint32_t forwarder, uint16_t port, Protocol protocol) {
+    for (uint32_t address = 1; address <= kAddresses; ++address) {
+      Flow flow = flow_from(port, protocol);
+      flow.client.address = IpAddress::v4((10U << 24) + address);
+      fabric.from_player(forwarder,
+                         flow.is_tcp() ? tcp_packet(flow, {.flags = tcp::kSyn}) : udp_packet(flow));
+    }
+  }
+
   WiredFabric fabric;
-  fabric.settings.services.front().affinity = Affinity::kAddress;
-  fabric.settings.services.front().placement = Placement::kNearest;
-  for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
-  fabric.run_for(500ms);
-  for (const uint16_t site : {1, 2}) fabric.from_player(site, udp_packet(flow_from(site, Protocol::kUdp)));
-  fabric.run_for(500ms);
-  ASSERT_EQ(fabric.to_servers.size(), 2);
-  expect_known_issue("two hosts", [&] {
-    EXPECT_EQ(std::max({fabric.holds(4), fabric.holds(5), fabric.holds(6)}), 2)
-        << "the address has two hosts";
-  });
+};
+
+TEST_F(NearestWithAffinity, FirstFlowsThatEnterAtThreeSitesShareAHost) {
+  open_at(1, 1, Protocol::kUdp);
+  open_at(2, 2, Protocol::kTcp);
+  open_at(3, 3, Protocol::kUdp);
+  EXPECT_EQ(split_addresses(3 * kAddresses), 0);
+}
+
+// A host speaks of a TCP client only once its handshake is over.
+TEST_F(NearestWithAffinity, AFlowFollowsAnUnfinishedHandshakeThroughHandovers) {
+  open_at(1, 1, Protocol::kTcp);
+  fabric.run_for(2ms);
+  for (const uint32_t id : {1, 2, 3}) fabric.hand_over(id);
+  fabric.run_for(300ms);
+  for (const uint32_t id : {1, 2, 3}) fabric.hand_over(id);
+  open_at(2, 2, Protocol::kUdp);
+  EXPECT_EQ(split_addresses(2 * kAddresses), 0);
+  EXPECT_EQ(fabric.holds(4), 2 * kAddresses);
+}
+
+// A SYN that a failure has held up is left for its repeat.
+TEST_F(NearestWithAffinity, FirstFlowsOpenThoughTheirArbiterHasJustDied) {
+  fabric.frozen = {3, 6};
+  open_at(1, 1, Protocol::kUdp);
+  open_at(1, 2, Protocol::kTcp);
+  fabric.run_for(1s);
+  open_at(1, 2, Protocol::kTcp);
+  EXPECT_EQ(split_addresses(2 * kAddresses), 0);
+  EXPECT_EQ(fabric.holds(4), 2 * kAddresses);
+}
+
+struct KnownIssueAffinity : NearestWithAffinity {
+  KnownIssueAffinity()
+      : NearestWithAffinity({.round_trips_ms = {{2, 200, 200}, {200, 2, 200}, {200, 200, 2}}}) {}
+};
+
+TEST_F(KnownIssueAffinity, HoldsForFirstFlowsThatEnterAtTwoFarSites) {
+  open_at(1, 1, Protocol::kUdp);
+  open_at(2, 2, Protocol::kUdp);
+  const size_t split = split_addresses(2 * kAddresses);
+  expect_known_issue("two hosts", [&] { EXPECT_EQ(split, 0) << "addresses have two hosts"; });
 }
 
 }  // namespace

@@ -251,7 +251,7 @@ void WiredFabric::send_to_player(const IpAddress& /*player*/, Bytes packet) {
 }
 
 void WiredFabric::send_to_server(uint16_t backend, Bytes packet) {
-  to_servers.push_back({backend, {packet.begin(), packet.end()}, now});
+  to_servers.push_back({.to = backend, .bytes = {packet.begin(), packet.end()}, .at = now, .host = running_});
 }
 
 }  // namespace ff

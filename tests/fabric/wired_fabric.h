@@ -50,6 +50,7 @@ class WiredFabric final : fuzzing::Unplugged {
     Owned bytes;
     Time at;
     Duration takes = 5ms;
+    uint32_t host = 0;  // Of a packet for a server.
   };
 
   // Returns when the fabric takes connections.

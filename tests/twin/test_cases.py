@@ -38,8 +38,7 @@ def test_a_full_table_makes_no_open_connection_late(tmp_path: Path) -> None:
     demand_deadlines("full-home", tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
-def test_known_issue_a_reused_port_is_answered_in_time_beside_a_lag(tmp_path: Path) -> None:
+def test_a_reused_port_is_answered_in_time_beside_a_lag(tmp_path: Path) -> None:
     demand_deadlines("reused-port-beside-a-lag", tmp_path)
 
 

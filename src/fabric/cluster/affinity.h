@@ -9,6 +9,8 @@ namespace ff {
 constexpr uint32_t kSweepsBetweenResidentNotices = 32;
 constexpr Duration kResidentLasts = 150s;      // A sweep of a full table takes 4 s.
 constexpr Duration kNewHomeLearnsWithin = 5s;  // The gates tell it in their next sweep.
+// A round trip to a further home would leave the round too little time.
+constexpr Duration kFurthestHome = kLongestTrip;
 
 inline bool has_affinity(const Settings& settings) {
   return std::ranges::count(settings.services, Affinity::kAddress, &Service::affinity) > 0;
@@ -22,5 +24,7 @@ inline std::optional<Key> address_key(const Node& node, const Flow& flow) {
   if (!service || services[*service].affinity != Affinity::kAddress) return std::nullopt;
   return node.hasher.key({{flow.client.address, 0}, {flow.client.address, *service}, Protocol::kUdp});
 }
+
+inline ServiceId service_of(const Key& address) { return static_cast<ServiceId>(address.flow.service.port); }
 
 }  // namespace ff

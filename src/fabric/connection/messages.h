@@ -84,6 +84,9 @@ struct Proposed {  // Tells the ingress of a round, before its outcome.
   uint64_t stamp;
   bool resent;  // The home had a vote for this very SYN. The other fields are then empty.
 };
+struct Reused {  // The runner has the route of an earlier connection with this SYN's tuple.
+  uint64_t id;
+};
 struct Offer {
   uint64_t id;
   NodeId runner;

@@ -230,6 +230,15 @@ void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
                  opening->answer.proven, name_first(*opening)});
 }
 
+// Its client has no SYN to spare. If this site turns out to be held up, the SYN goes to another, however
+// late.
+void Openings::on_reused(const msg::Reused& reused) {
+  Opening* opening = openings_.find(reused.id);
+  if (opening == nullptr) return;
+  opening->reused = true;
+  if (!node_.last_resort()) opening->pass_at = opening->answer.received + kAnswerDue;
+}
+
 void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   slow_runners_.on_answer(from.info.id, chosen.id);
   Opening* opening = openings_.find(chosen.id);
@@ -257,7 +266,7 @@ void Openings::admit(Opening& opening) {
     if (!node_.peers.alive(*host))
       return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
     if (opening.answer.patient) return openings_.schedule(opening, opening.answer.due);
-    if (leave_for_repeat(opening)) return;
+    if (!opening.reused && leave_for_repeat(opening)) return;
   }
   // The other sites would take a connection that opened behind a cut to be as old as the cut.
   if (node_.peers.isolated()) return openings_.schedule(opening, node_.now() + kBeat);
@@ -473,7 +482,7 @@ void Openings::serialize(Archive& archive) {
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
             opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
             opening.started, opening.no_place, opening.pass_at, opening.resent, opening.asked_twice,
-            opening.may_borrow, opening.runner, opening.asked_again);
+            opening.may_borrow, opening.runner, opening.asked_again, opening.reused);
   });
 }
 

@@ -56,6 +56,7 @@ class Openings {
   void on_refused(const Peer& from, const msg::Refused& refused);
   void on_rejected(Peer& from, const msg::Rejected& rejected);
   void on_admitted(uint64_t id, Route route);
+  void on_reused(const msg::Reused& reused);
   void on_no_place(const msg::NoPlace& no_place);
   void on_confirmed(const Key& key);
 
@@ -68,9 +69,10 @@ class Openings {
   struct Opening : PendingItem {
     Backlog backlog;
     Answer answer;
-    bool persist = true;        // False only for a UDP flow that has not been looked up.
-    bool waiting = false;       // Its round has yet to be asked for.
-    bool resent = false;        // A home has seen its SYN before.
+    bool persist = true;   // False only for a UDP flow that has not been looked up.
+    bool waiting = false;  // Its round has yet to be asked for.
+    bool resent = false;   // A home has seen its SYN before.
+    bool reused = false;   // The server may have an old socket, and need one SYN to clear it and one to open.
     bool no_place = false;      // At its host.
     bool may_borrow = false;    // Its host has a repeater's place for it, should the SYNs prove real.
     bool last_round = false;    // The ingress will not run another itself.

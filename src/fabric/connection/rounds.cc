@@ -25,8 +25,10 @@ Duration time_for_resend(const Node& node, const Vote& earlier) {
 
 void Rounds::on_open(Peer& from, const msg::Open& open) {
   Peer* home = residents_.home_for(open.flow);
-  home != nullptr ? node_.transport.send(*home, msg::Place{open, from.info.id})
-                  : on_placed({open, from.info.id, NodeId::kNone});
+  // A flow that has a vote follows it, so it need not wait for its address's host to be chosen.
+  const NodeId voted = home != nullptr ? voted_host(node_.hasher.key(open.flow)) : NodeId::kNone;
+  home != nullptr&& voted == NodeId::kNone ? node_.transport.send(*home, msg::Place{open, from.info.id})
+                                           : on_placed({open, from.info.id, voted});
 }
 
 void Rounds::on_placed(const msg::Placed& placed) {
@@ -79,6 +81,9 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   round.deadline = node_.now() + (earlier != nullptr ? time_for_resend(node_, *earlier) : kDeadline);
   round.may_be_prolonged = key.flow.is_tcp() && earlier == nullptr;
   if (earlier != nullptr) node_.transport.send(ingress, msg::Proposed{.id = open.id, .resent = true});
+  if (voted != NodeId::kNone && key.flow.is_tcp() && earlier == nullptr &&
+      home_.votes().find(key, voted)->hold != HoldId::kNone)
+    node_.transport.send(ingress, msg::Reused{open.id});
   begin(round, host, voted != NodeId::kNone ? EtcdRevision::kNone : own_claims());
 }
 

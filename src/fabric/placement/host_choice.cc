@@ -8,8 +8,14 @@ namespace {
 
 using Usable = absl::FunctionRef<bool(NodeId)>;
 
-NodeId pick_nearest(const Node& node, ServiceId service, uint64_t hash, Usable usable, Lane lane) {
-  for (const SiteId site : node.peers.sites_nearest_first()) {
+// The chooser may be in another site than the ingress.
+NodeId pick_nearest(const Node& node, NodeId ingress, ServiceId service, uint64_t hash, Usable usable,
+                    Lane lane) {
+  auto sites = node.peers.sites_nearest_first();
+  const Peer* entry = node.peers.find(ingress);
+  auto* first = entry != nullptr ? std::ranges::find(sites, entry->info.site) : sites.end();
+  if (first != sites.end()) std::rotate(sites.begin(), first, first + 1);
+  for (const SiteId site : sites) {
     const NodeId host = node.peers.membership()->steering->pick_in(site, service, hash, usable, lane);
     if (host != NodeId::kNone) return host;
   }
@@ -55,7 +61,7 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
       address ? std::nullopt : node.peers.membership()->panels->anchor(key.shard);
   const auto pick = [&](Usable usable) {
     return node.settings.services[*service].placement == Placement::kNearest
-               ? pick_nearest(node, *service, hash, usable, lane)
+               ? pick_nearest(node, ingress, *service, hash, usable, lane)
                : node.peers.membership()->pick_host(*service, hash, usable, lane, anchor);
   };
   const NodeId sure = pick([&](NodeId host) {

@@ -14,7 +14,16 @@ struct Place {
 struct Placed {
   Open open;
   NodeId ingress;
-  NodeId host;  // kNone if the address is not known.
+  NodeId host;  // kNone if the runner is to choose.
+};
+struct Settle {  // From an address's home to its arbiter: let it have this host, unless it has another.
+  uint64_t id;
+  Flow flow;
+  NodeId host;
+};
+struct Settled {
+  uint64_t id;
+  NodeId host;
 };
 struct Resident {  // The host has this flow, and so its client's address.
   Flow flow;

@@ -7,8 +7,6 @@ namespace ff {
 namespace {
 
 constexpr size_t kEntriesPerSlice = 8192;
-// A round trip to a further home would leave the round too little time.
-constexpr Duration kFurthestHome = kLongestTrip;
 
 }  // namespace
 
@@ -19,20 +17,17 @@ void Residents::on_resident(const msg::Resident& resident) {
   if (resident.spread) seats_.send(key->shard, msg::Resident{resident.flow, resident.host, false});
   if (!seats_.mine(key->shard)) return;
   const Entry fresh{resident.host, node_.now().time_since_epoch().count()};
-  const auto service = static_cast<ServiceId>(key->flow.service.port);
   if (Entry* entry = table_.find(*key)) {
-    if (entry->host == resident.host || !node_.peers.accepts(entry->host, service)) *entry = fresh;
+    if (entry->host == resident.host || !node_.peers.accepts(entry->host, service_of(*key))) *entry = fresh;
   } else if (table_.size() < node_.settings.max_flows) {
     table_.add(*key, fresh);
   }
   if (key->shard < saved_shards_) changed_.push_back(*key);
 }
 
-void Residents::on_place(Peer& from, const msg::Place& place) {
-  const std::optional<Key> key = address_key(node_, place.open.flow);
-  const Entry* entry = key ? table_.find(*key) : nullptr;
-  node_.transport.send(
-      from, msg::Placed{place.open, place.ingress, entry != nullptr ? NodeId{entry->host} : NodeId::kNone});
+NodeId Residents::host_of(const Key& address) const {
+  const Entry* entry = table_.find(address);
+  return entry != nullptr ? NodeId{entry->host} : NodeId::kNone;
 }
 
 Peer* Residents::home_for(const Flow& flow) const {

@@ -12,7 +12,7 @@ class Residents {
   Residents(Node& node, Seats& seats) : node_(node), seats_(seats) {}
 
   void on_resident(const msg::Resident& resident);
-  void on_place(Peer& from, const msg::Place& place);
+  NodeId host_of(const Key& address) const;  // Or kNone.
   // A live home of the flow's address: this site's, unless that is new or was cut off. Null if there is none,
   // or no affinity.
   Peer* home_for(const Flow& flow) const;

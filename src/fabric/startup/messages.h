@@ -7,9 +7,10 @@
 namespace ff::msg {
 
 // It opens no connection.
-using AboutOpenings = mp_list<Admitted, Chosen, Claimed, Confirmed, Deny, GetNetworks, Grant, IsProven,
-                              Networks, NoPlace, Offer, Open, Owed, Ping, Place, Placed, Pong, Proposed,
-                              Proven, Refused, Rejected, Resident, Stamp, Vouch, Yielded>;
+using AboutOpenings =
+    mp_list<Admitted, Chosen, Claimed, Confirmed, Deny, GetNetworks, Grant, IsProven, Networks, NoPlace,
+            Offer, Open, Owed, Ping, Place, Placed, Pong, Proposed, Proven, Refused, Rejected, Resident,
+            Reused, Settle, Settled, Stamp, Vouch, Yielded>;
 // It has no seat.
 using AboutVotes = mp_list<Behind, Bequest, Config, Copy, DepositKept, Finished, LastHold, Propose, Release,
                            Routed, SoleCopy, Told, Votes>;

@@ -1,0 +1,109 @@
+#include "fabric/placement/first_choices.h"
+
+#include "fabric/cluster/affinity.h"
+#include "fabric/placement/host_choice.h"
+
+namespace ff {
+namespace {
+
+constexpr size_t kMaxChoices = 262144;
+constexpr Duration kChoiceLasts = kAnswerDue + kHandshakeOverAfter;
+
+}  // namespace
+
+// kNone if the address has none that takes new flows.
+NodeId FirstChoices::host_in_force(const Key& address) const {
+  const Choice* choice = choices_.find(address);
+  for (const NodeId host : {residents_.host_of(address), choice != nullptr ? choice->host : NodeId::kNone}) {
+    if (host != NodeId::kNone && node_.peers.accepts(host, service_of(address))) return host;
+  }
+  return NodeId::kNone;
+}
+
+FirstChoices::Choice* FirstChoices::record(const Key& address, NodeId host) {
+  Choice* choice = choices_.find(address);
+  if (host == NodeId::kNone || (choice == nullptr && choices_.size() == kMaxChoices)) return nullptr;
+  if (choice == nullptr) choice = &choices_.add(address);
+  choice->host = host;
+  return choice;
+}
+
+void FirstChoices::on_place(Peer& from, const msg::Place& place) {
+  const Asker asker{from.info.id, place};
+  const Flow& flow = place.open.flow;
+  const std::optional<Key> address = address_key(node_, flow);
+  if (!address) return answer(asker, NodeId::kNone);
+  // The runner may know a host that we have yet to read of, or that a claim has ended.
+  const NodeId resident = residents_.host_of(*address);
+  const bool stays =
+      resident != NodeId::kNone && (node_.peers.accepts(resident, service_of(*address)) ||
+                                    registered_at(resident) > node_.peers.membership()->revision);
+  if (stays || place.open.named != NodeId::kNone || claimant_of(node_, flow) != NodeId::kNone)
+    return answer(asker, resident);
+
+  Choice* choice = choices_.find(*address);
+  if (choice != nullptr && !choice->askers.empty()) return choice->askers.push_back(asker);
+  if (const NodeId chosen = host_in_force(*address); chosen != NodeId::kNone) return answer(asker, chosen);
+  choice = record(*address, choose_host(node_, node_.hasher.key(flow), place.ingress, NodeId::kNone,
+                                        [&](NodeId host) { return node_.peers.may_be_retired(host); }));
+  if (choice == nullptr) return answer(asker, resident);
+  choice->askers.push_back(asker);
+  choice->settles_by = node_.now() + patience_for(kFurthestHome);
+  ask_arbiter(*choice);
+}
+
+// Null if this home needs none. Sites that are near each other pass over the same far ones.
+Peer* FirstChoices::arbiter(const Key& address) const {
+  if (node_.settings.services[service_of(address)].placement != Placement::kNearest) return nullptr;
+  const SiteSet too_far = SiteSet::first(node_.settings.sites).where([&](SiteId site) {
+    return node_.peers.site(site).round_trip > kFurthestHome;
+  });
+  const NodeId home = seats_.first_live_home(address.shard, address.shard, too_far);
+  return home != node_.self.id ? node_.peers.find(home) : nullptr;
+}
+
+void FirstChoices::ask_arbiter(Choice& choice) {
+  Peer* home = node_.now() < choice.settles_by ? arbiter(choice.key) : nullptr;
+  if (home == nullptr) return settle(choice);
+  node_.transport.send(*home, msg::Settle{choice.id, choice.askers.front().place.open.flow, choice.host});
+  choices_.schedule(choice,
+                    std::min(node_.now() + patience_for(node_.peers.round_trip(*home)), choice.settles_by));
+}
+
+void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
+  const std::optional<Key> address = address_key(node_, request.flow);
+  const NodeId earlier = address ? host_in_force(*address) : request.host;
+  if (address && earlier == NodeId::kNone) {
+    if (Choice* choice = record(*address, request.host)) settle(*choice);
+  }
+  node_.transport.send(from, msg::Settled{request.id, earlier != NodeId::kNone ? earlier : request.host});
+}
+
+void FirstChoices::on_settled(const msg::Settled& settled) {
+  Choice* choice = choices_.find(settled.id);
+  if (choice == nullptr || choice->askers.empty()) return;
+  if (node_.peers.accepts(settled.host, service_of(choice->key))) choice->host = settled.host;
+  settle(*choice);
+}
+
+void FirstChoices::settle(Choice& choice) {
+  for (const Asker& asker : std::exchange(choice.askers, {})) answer(asker, choice.host);
+  choices_.schedule(choice, node_.now() + kChoiceLasts);
+}
+
+void FirstChoices::answer(const Asker& asker, NodeId host) {
+  node_.transport.send(asker.runner, msg::Placed{asker.place.open, asker.place.ingress, host});
+}
+
+Time FirstChoices::tick() {
+  return choices_.run(node_.now(), [this](Choice& choice) {
+    choice.askers.empty() ? choices_.erase(choice) : ask_arbiter(choice);
+  });
+}
+
+void FirstChoices::serialize(Archive& archive) {
+  choices_.serialize(archive,
+                     [&](Choice& choice) { archive(choice.host, choice.settles_by, choice.askers); });
+}
+
+}  // namespace ff

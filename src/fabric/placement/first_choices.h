@@ -1,0 +1,49 @@
+// An address's first flows may open together, before any host has said that it has the address. So the
+// address's home chooses one host for them all, and keeps that choice until the host can have spoken.
+//
+// With nearest placement each site would choose its own host. There, all homes take the choice that reaches
+// one of them first, the address's *arbiter*.
+#pragma once
+
+#include "fabric/placement/residents.h"
+#include "table/pending.h"
+
+namespace ff {
+
+class FirstChoices {
+ public:
+  FirstChoices(Node& node, const Seats& seats, const Residents& residents)
+      : node_(node), seats_(seats), residents_(residents) {}
+
+  void on_place(Peer& from, const msg::Place& place);
+  void on_settle(Peer& from, const msg::Settle& request);
+  void on_settled(const msg::Settled& settled);
+  Time tick();
+  void serialize(Archive& archive);
+
+ private:
+  struct Asker {
+    NodeId runner;
+    msg::Place place;
+  };
+
+  struct Choice : PendingItem {
+    NodeId host = NodeId::kNone;
+    Time settles_by{};
+    std::vector<Asker> askers;  // Those who wait for the arbiter's answer.
+  };
+
+  NodeId host_in_force(const Key& address) const;
+  Choice* record(const Key& address, NodeId host);
+  Peer* arbiter(const Key& address) const;
+  void ask_arbiter(Choice& choice);
+  void settle(Choice& choice);
+  void answer(const Asker& asker, NodeId host);
+
+  Node& node_;
+  const Seats& seats_;
+  const Residents& residents_;
+  Pending<Choice, true> choices_{node_.hasher};
+};
+
+}  // namespace ff
