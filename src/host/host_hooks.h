@@ -1,12 +1,10 @@
 // The agent's place in its host's network: its TUN device with the anycast addresses, and the programs of
-// kernel/host.cc at their hooks. All but two of those stay when the process ends, so that no reply passes
+// kernel/host.cc at their hooks. Those on devices stay when the process ends, so that no reply passes
 // unseen.
 #pragma once
 
-#include <set>
-
 #include "control/config/config.h"
-#include "host/first_hooks.h"
+#include "host/device_hooks.h"
 #include "host/hold_tables.h"
 #include "host/host_servers.h"
 #include "host/lost_resets.h"
@@ -56,10 +54,6 @@ class HostHooks {
   void drop_address(unsigned tun, const IpAddress& address);
   void list_own_addresses(bool v4, const WayOut& family, const std::map<unsigned, Device>& devices) const;
   std::string restore_targets(const std::map<unsigned, Device>& devices);
-  void hook_bare_device(unsigned index, const Device& device);
-  void hook(unsigned index, const Device& device, TcHook where);
-  void hook_tunnels(unsigned index, const Device& device);
-  bool is_hooked(unsigned index, const Device& device, TcHook where) const;
 
   const TunDevice& tun_;
   std::vector<Service> services_;  // With what is proposed.
@@ -84,16 +78,11 @@ class HostHooks {
   UnreachedFlows unreached_{programs_};
   LostResets lost_resets_{programs_};
   Descriptor socket_lookups_;
-  Descriptor test_socket_;
-  std::vector<std::vector<uint8_t>> tests_;
+  HookTests tests_{programs_, services_};
+  DeviceHooks device_hooks_{programs_, tests_, own_.address, is_successor_};
   unsigned tun_index_ = 0;
   std::atomic<uint32_t> narrowest_mtu_ = TunDevice::kUsualMtu;
   std::atomic<uint32_t> widest_mtu_ = TunDevice::kUsualMtu;
-  std::set<unsigned> hooked_;  // By this process: the others may have an older program.
-  std::set<unsigned> unwraps_;
-  FirstHooks first_hooks_{programs_};
-  std::map<unsigned, Time> bare_devices_;  // When each is to be hooked.
-  bool has_looked_ = false;
 };
 
 }  // namespace ff

@@ -105,7 +105,13 @@ class Netlink {
   // That of the other end of a pair of devices, if it is in another namespace.
   std::optional<std::array<uint8_t, 6>> find_peers_hardware_address(unsigned device);
   // Those that IP packets meet, in their order.
-  std::vector<TcFilter> list_egress_filters(unsigned device);
+  std::vector<TcFilter> list_filters(unsigned device, bool at_ingress, uint32_t chain = 0);
+  // The devices that have a qdisc of the kind `ingress`, and so no room for a clsact.
+  std::set<unsigned> list_ingress_qdiscs();
+  // A device with a clsact qdisc can hold BPF programs by their ids, in filters that no packet meets.
+  void hold_program(unsigned device, int program, uint32_t id);
+  void release_program(unsigned device, uint32_t id);
+  std::set<uint32_t> list_held_programs(unsigned device);
   // The bits that any policy rule looks for in a mark.
   uint32_t routed_marks();
   void add_rule(const UdpRule& rule);

@@ -29,6 +29,18 @@ namespace ff::bpf {
   return !is_displaced(flow, target, 0) && learn(flow, target, 0);
 }
 
+// For a packet to the server in `hand.peer` that bears no note of ours. We may yet have turned it, if a later
+// filter has replaced the note by its class and it has then waited in a queue. Its fresh question shows that.
+[[gnu::noinline]] static inline bool is_from_direct_client(const Hand& hand, const WatchedPacket& watch) {
+  constexpr uint32_t kLongestWaitMs = 3000;  // For a neighbour's address.
+  if (!is_known_server(hand.peer)) return false;
+  if (watch.buffer != 0 && watch.kind == Watch::kDirect && watch.flow.client == hand.peer.client) return true;
+  const Question* question = questions.find(hand.peer);
+  return question == nullptr || !question->is_translated ||
+         (hand.peer.is_tcp != 0 && !question->is_unanswered) ||
+         milliseconds_now() - question->asked_at_ms > kLongestWaitMs;
+}
+
 // For a packet that the host forwards, which its NAT may have led here. False if it must be dropped. Its
 // ticket lasts while it waits for a neighbour's address, but another filter may have overwritten that.
 [[gnu::noinline]] static inline bool delivering_away(__sk_buff* skb, Hand& hand) {
@@ -52,7 +64,7 @@ namespace ff::bpf {
   if (ticket == nullptr && has_other_source && !delivering_hidden(skb, watch->flow, hand.target))
     return false;
   const bool is_players = ticket != nullptr || is_in_hand;
-  if (!is_players && !is_known_server(hand.peer)) return true;
+  if (!is_players && !is_from_direct_client(hand, *watch)) return true;
   skb->tc_index = kSeen;
   hand.flow = {packet.source, packet.destination, packet.is_tcp()};
   if (is_players) hand.flow.end = ticket != nullptr ? ticket->asked : watch->flow.end;

@@ -23,9 +23,16 @@ struct HostDevices {
   uint32_t tun = 0;
   Uplink v4;
   Uplink v6;
-  Endpoint fabric;  // The agent's, to which tunnels lead.
-  uint16_t unused = 0;
+  Endpoint fabric;            // The agent's, to which tunnels lead.
+  uint16_t is_dismissed = 0;  // Another agent has come, with maps of its own.
+  uint32_t generation = 0;    // The mark of the packets by which ours dismisses others.
 };
+
+// Where the agent's packets to its own programs are sent: see host/hook_tests.h.
+constexpr uint16_t kDismissalPort = 0;
+constexpr uint16_t test_port(uint32_t generation) {
+  return static_cast<uint16_t>(1 + generation % UINT16_MAX);
+}
 
 // Those of one family that connect() may bind a wildcard socket to, the likeliest first.
 struct OwnAddresses {

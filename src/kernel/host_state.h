@@ -10,16 +10,18 @@ BPF_MAP(anycast, ff::IpAddress, uint8_t, BPF_MAP_TYPE_HASH, 1);
 
 namespace ff::bpf {
 
-// In `tc_index`. A packet meets the same filter again on the card beneath a VLAN, a macvlan or a bridge.
-constexpr uint32_t kSeen = 0x7000;
+// In `tc_index`. Linux puts there the class that a later filter gives, so these are no likely classes.
+//
+// A packet meets the same filter again on the card beneath a VLAN, a macvlan or a bridge.
+constexpr uint32_t kSeen = 0x7fa0;
 // A player's packet to which we have given another destination, a local one or a container's.
-constexpr uint32_t kTurnedLocally = 0x7001;
-constexpr uint32_t kTurnedAway = 0x7002;
+constexpr uint32_t kTurnedLocally = 0x7fa1;
+constexpr uint32_t kTurnedAway = 0x7fa2;
 // A copy of a reply for netfilter, before and after it has come in. It must not leave the host.
-constexpr uint32_t kToShow = 0x7003;
-constexpr uint32_t kShown = 0x7004;
+constexpr uint32_t kToShow = 0x7fa3;
+constexpr uint32_t kShown = 0x7fa4;
 // A player's packet that needs no further step, until it has come in again: see routine.h.
-constexpr uint32_t kRoutine = 0x7005;
+constexpr uint32_t kRoutine = 0x7fa5;
 // A player's packet that keeps its destination. The other bits are those of the port that it has asked.
 constexpr uint32_t kAsIs = 0x8000;
 

@@ -56,10 +56,11 @@ inline uint32_t routed_marks() {
   call<BPF_FUNC_skb_change_type>(skb, PACKET_MULTICAST);
   skb->priority = kShownPriority;
   skb->tc_index = kShown;
-  return TC_ACT_UNSPEC;
+  skb->tc_classid = kShown;  // It ends the search with that class, or a later filter's would replace it.
+  return TC_ACT_OK;
 }
 
-// The host's NAT has given a tracked copy its anycast source.
+// The host's NAT has given a tracked copy its anycast source. Tcx would let a stolen packet go on.
 [[gnu::noinline]] static inline int copy_leaving(__sk_buff* skb, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   hand.peer = {packet.destination, packet.source, packet.is_tcp()};
@@ -69,12 +70,12 @@ inline uint32_t routed_marks() {
   const uint32_t mark = (skb->mark & routed_marks()) != 0 ? skb->mark : 0;
   // A mark that comes from the tracked connection shows on no untracked copy.
   if (question == nullptr || (mark == 0 && tracked == nullptr && question->is_marked_if_tracked))
-    return TC_ACT_STOLEN;
+    return TC_ACT_SHOT;
   question->exit.device = skb->ifindex;
   question->exit.is_ethernet = Skb(skb, packet).read_hardware_addresses(question->exit.addresses.data());
   question->mark = mark;
   question->is_marked_if_tracked = tracked != nullptr;
-  return TC_ACT_STOLEN;
+  return TC_ACT_SHOT;
 }
 
 [[gnu::noinline]] static inline int leave_as_marked(__sk_buff* skb, const Hand& hand) {

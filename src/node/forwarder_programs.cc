@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "io/tcx.h"
 #include "packet/readers.h"
 
 extern "C" const uint8_t ff_bpf_forwarder[], ff_bpf_forwarder_end[];
@@ -117,7 +118,7 @@ void ForwarderPrograms::guard_cards(const std::map<unsigned, Device>& devices) {
     const auto card = devices.find(load_once(noted));
     if (card != devices.end() && card->second.has_arp && !guarded_cards_.contains(card->first))
       guarded_cards_[card->first] =
-          attach_before_tc(card->first, object_->program("shedding"), TcHook::kIngress);
+          TcxList{card->first, TcHook::kIngress}.link_first(object_->program("shedding"));
   }
 }
 

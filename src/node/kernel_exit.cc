@@ -12,7 +12,6 @@ extern "C" const uint8_t ff_bpf_exit[], ff_bpf_exit_end[];
 namespace ff {
 namespace {
 
-constexpr uint16_t kExitFilterNumber = 100;
 constexpr Duration kBetweenExitLoads = 10s;
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 import os
 
-from harness import Lab, wait_until
+from harness import Lab
 
 # As Docker's: masquerading on the way out, and nothing forwarded in but the published port.
 WIRING = """
@@ -32,11 +32,10 @@ nft 'table inet docker {{
     }}
 }}'
 """
-
-
-def wait_for_agent_at(lab: Lab, host: str, device: str) -> None:
-    """It adds a qdisc and a filter there after a second, and Linux stops the device for that moment."""
-    wait_until(lambda: lab.run(host, "tc", "filter", "show", "dev", device, "egress"), "the agent's filter")
+# As the CNI plugins `ptp` and `bandwidth` do it.
+ADD_POD = "ip link add pod type veth peer name inner"
+START_POD = "ip address add 172.18.0.1/32 dev pod; ip link set inner up; ip link set pod up"
+LIMIT_POD = "tc qdisc add dev pod ingress"
 
 
 def start_container(lab, site, number, published, port):
@@ -47,7 +46,6 @@ def start_container(lab, site, number, published, port):
     lab.namespaces[place] = os.open(f"/proc/{keeper.pid}/ns/net", os.O_RDONLY)
     lab.run(host, "sh", "-ec", WIRING.format(pid=keeper.pid, published=published, port=port))
     keeper.kill()
-    wait_for_agent_at(lab, host, "box")
     return place
 
 
@@ -65,4 +63,3 @@ def add_container(lab: Lab, host: str, place: str, number: int, hardware_address
     fixed = "ip link set docker0 address $(ip -brief link show docker0 | awk '{print $3}')"
     lab.run(host, "sh", "-ec", f"{fixed}\n{wiring}")
     keeper.kill()
-    wait_for_agent_at(lab, host, f"box{number}")

@@ -11,10 +11,12 @@ from socket import AF_INET, AF_INET6, SO_REUSEADDR, SOCK_DGRAM, SOCK_STREAM, SOL
 
 import pytest
 from harness import ECHO_PORT, SMALLEST_TOPOLOGY, TRIAL, TUN, BgpLab, Lab, read_greeting, wait_until
+from hooks import wait_for_agent_at
 from running_clock import rest
 
 FORWARDER = "forwarder 0 0"
 HOST = "backend 1 0"
+GIVE_A_CLASS = "protocol all u32 match u32 0 0 flowid 1:1"
 
 
 @contextlib.contextmanager
@@ -64,7 +66,14 @@ def add_second_card(lab: Lab) -> None:
 
 
 def wait_for_filter(lab: Lab, device: str) -> None:
-    wait_until(lambda: shell(lab, HOST, f"tc filter show dev {device} egress"), "the agent's filter")
+    wait_for_agent_at(lab, HOST, device)
+
+
+def classify_first(lab: Lab, port: int, device: str = "eth0") -> None:
+    match = f"protocol ip u32 match ip sport {port} 0xffff classid 1:1"
+    taking = f"tc filter add dev {device} egress priority 1 {match}"
+    shell(lab, HOST, f"tc qdisc replace dev {device} clsact")
+    shell(lab, HOST, f"until tc filter delete dev {device} egress; {taking}; do :; done")
 
 
 def require_device_type(kind: str) -> None:

@@ -1,10 +1,7 @@
 """Known issues of containers and of NAT on a game host."""
 
 import contextlib
-import json
-import socket
 import subprocess
-import time
 from collections.abc import Iterator
 
 import pytest
@@ -15,10 +12,6 @@ from strict_host import HOST, PORTS, TCP, shell
 
 
 class PassedError(Exception):
-    pass
-
-
-class LostPacketError(Exception):
     pass
 
 
@@ -50,18 +43,3 @@ def test_known_issue_a_container_behind_a_gateway_is_missed_when_it_vanishes(lab
     match.crash()
     if not readable([player.socket], 2.5):
         raise SilenceError
-
-
-@pytest.mark.xfail(strict=True, raises=LostPacketError, reason="docs/known-issues.md")
-def test_known_issue_a_new_device_loses_nothing_when_it_gets_the_agents_filter(lab: Lab) -> None:
-    """It has many tries, since the sender must be running in those few milliseconds."""
-    for number in range(40):
-        shell(lab, f"ip link add new{number} up type veth peer name end{number}; ip link set end{number} up")
-        with lab.open(socket.AF_PACKET, socket.SOCK_RAW, place=HOST) as sender:
-            sender.bind((f"new{number}", 0))
-            sent, until = 0, time.monotonic() + 1.6
-            while time.monotonic() < until:
-                sent += sender.send(bytes(60)) // 60
-        device = json.loads(shell(lab, f"ip -json -statistics link show new{number}"))[0]
-        if device["stats64"]["tx"]["packets"] < sent:
-            raise LostPacketError

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from harness import PROGRAM, TUN, Lab, assert_echoes, read_greeting, wait_until
+from hooks import wait_for_agent_at
 from one_host import exchange, firewall
 from running_clock import Stopwatch
 from strict_host import (
@@ -75,7 +76,6 @@ def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
     shell(lab, "ip address add 198.19.9.1/24 dev second", "router")
     shell(lab, "ip link set eth1 up; ip address add 198.19.9.2/24 dev eth1")
     shell(lab, f"ip route add default via 198.19.9.1 table 9; ip rule add from {lab.vips[V4]} table 9")
-    wait_until(lambda: shell(lab, "tc filter show dev eth1 egress"), "the agent's filter")
     with lab.connect(V4) as tcp:
         read_greeting(tcp)
         assert_echoes(tcp, 1 << 20)
@@ -86,11 +86,6 @@ def test_replies_keep_to_a_second_uplink_that_appears_later(lab):
 
 
 BEYOND_REPAIR = {
-    "ingress-qdisc": (
-        "until tc qdisc add dev eth0 ingress; do tc qdisc delete dev eth0 clsact || :; done",
-        "until tc qdisc delete dev eth0 ingress; do :; done",  # It is busy whenever the agent tries it.
-        "eth0",
-    ),
     "no-route": ("ip -6 route delete default", "ip route add default via fd00::1", "default route"),
 }
 
@@ -216,11 +211,12 @@ def test_an_agent_has_few_links_to_close_however_many_networks_its_host_has(lab:
     add = """ip link add br$n up type bridge; ip address add 172.20.$n.1/24 dev br$n
         [ $n -gt 15 ] || ip route add 172.21.$n.0/24 via 172.20.$n.2"""
     shell(lab, f"for n in $(seq 30); do {add}; done")
-    wait_until(lambda: "bpf" in shell(lab, "tc filter show dev br30 egress"), "the last is hooked")
+    wait_for_agent_at(lab, HOST, "br30")
     assert links() < 10
     agent.kill()
     agent.wait()
-    shell(lab, "for n in $(seq 30); do ip link set br$n group 7; done; ip link delete group 7")
+    # Each takes a while, under a lock that all namespaces share.
+    shell(lab, "for n in $(seq 30); do ip link delete br$n; sleep 0.1; done")
 
 
 def test_a_full_state_folder_is_a_refusal(lab):

@@ -21,6 +21,7 @@ from harness import (
     read_greeting,
     wait_until,
 )
+from hooks import TCX, programs_at
 from running_clock import Stopwatch, rest
 
 
@@ -234,12 +235,11 @@ def test_an_agent_that_leaves_takes_its_device_and_filters_with_it(lab):
     site, number = BACKENDS[-1]
     place = f"backend {site} {number}"
     lab.do("agent_restart", site=site, backend=number, restart_after_ms=600_000)
-    filters = ["tc", "filter", "show", "dev", "eth0", "egress"]
-    assert "leaving" in lab.run(place, *filters)
+    assert all(programs_at(lab, place, "eth0", hook) for hook in TCX)
     lab.run(place, PROGRAM, "agent", "--config", lab.info["backends"][-1]["config"], "--leave")
 
     assert TUN not in lab.run(place, "ip", "link")
-    assert lab.run(place, *filters) == ""
+    assert not any(programs_at(lab, place, "eth0", hook) for hook in TCX)
     assert [lab.run(place, "ip", flag, "rule") for flag in ("-4", "-6")] == [
         lab.run("client", "ip", flag, "rule") for flag in ("-4", "-6")
     ]

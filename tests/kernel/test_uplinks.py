@@ -1,8 +1,6 @@
 """A game server's host whose way to its players is not one plain card with default routes."""
 
 import contextlib
-import os
-import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -12,12 +10,14 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 import pytest
 from containers import start_container
 from harness import PROGRAM, SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+from hooks import needs_tcx
 from one_host import (
     HOST,
     add_second_card,
     add_setting,
     assert_refused,
     assert_served,
+    classify_first,
     exchange,
     fault,
     one_host_lab,
@@ -109,26 +109,11 @@ def test_replies_by_a_device_with_no_address_are_seen(lab: Lab) -> None:
         assert_echoes(tcp, 3 << 20)
 
 
-def classify_first(lab: Lab, port: int, device: str = "eth0") -> None:
-    match = f"protocol ip u32 match ip sport {port} 0xffff classid 1:1"
-    taking = f"tc filter add dev {device} egress priority 1 {match}"
-    shell(lab, HOST, f"until tc filter delete dev {device} egress; {taking}; do :; done")
-
-
-def test_an_earlier_filter_for_the_services_ports_is_a_fault(lab: Lab) -> None:
-    classify_first(lab, 65535)
-    wait_until(lambda: "another filter" in fault(lab), "the fault", patience_s=5)
-
-
-def require_links() -> None:
-    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6):
-        pytest.skip("this kernel has no hook ahead of the tc filters")
-
-
-def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> None:
-    require_links()
+@needs_tcx
+@pytest.mark.parametrize("port", [7000, 65535])
+def test_an_earlier_filter_for_a_services_port_does_no_harm(lab: Lab, port: int) -> None:
     assert_served(lab)
-    classify_first(lab, 7000)
+    classify_first(lab, port)
     rest(1)
     with lab.connect(AF_INET, SOCK_DGRAM) as udp, served_or_refused():
         udp.settimeout(2)
@@ -137,7 +122,6 @@ def test_an_earlier_filter_for_a_port_within_a_range_does_no_harm(lab: Lab) -> N
 
 
 def add_five_ways_out(lab: Lab) -> None:
-    require_links()
     add = """ip link add br$n up type bridge; ip address add 172.20.$n.1/24 dev br$n
         ip route add 172.21.$n.0/24 via 172.20.$n.2"""
     shell(lab, HOST, f"for n in 1 2 3; do {add}; done")
@@ -147,6 +131,7 @@ def add_five_ways_out(lab: Lab) -> None:
     assert_served(lab, [AF_INET])
 
 
+@needs_tcx
 def test_nor_does_one_on_a_fifth_way_out(lab: Lab) -> None:
     add_five_ways_out(lab)
     classify_first(lab, 7000, "eth1")
@@ -154,21 +139,22 @@ def test_nor_does_one_on_a_fifth_way_out(lab: Lab) -> None:
     assert_served(lab, [AF_INET])
 
 
-def test_an_earlier_filter_that_no_link_is_left_for_is_a_fault(lab: Lab) -> None:
+@needs_tcx
+def test_nor_does_one_on_each_of_them(lab: Lab) -> None:
     add_five_ways_out(lab)
     for device in ("eth0", "br1", "br2", "br3", "eth1"):
         classify_first(lab, 7000, device)
-    wait_until(lambda: "filter on eth1 runs before the agent's" in fault(lab), "the fault", patience_s=5)
-    assert_refused(lab)
-    shell(lab, HOST, "tc filter delete dev eth1 egress priority 1")
-    wait_until(lambda: fault(lab) == "", "the fault ends")
+    rest(1)
+    assert fault(lab) == ""
     assert_served(lab, [AF_INET])
 
 
+@needs_tcx
 def test_one_of_the_agents_own_priority_is_overtaken(lab: Lab) -> None:
     add_five_ways_out(lab)
     for device in ("eth0", "br1", "br2", "br3"):
         classify_first(lab, 7000, device)
+    shell(lab, HOST, "tc qdisc replace dev eth1 clsact")
     source_port_is_7000 = "4,40 0 0 34,21 0 1 7000,6 0 0 1,6 0 0 0"
     shell(lab, HOST, f"tc filter add dev eth1 egress priority 1 bpf bytecode '{source_port_is_7000}'")
     rest(1)
