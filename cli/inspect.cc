@@ -61,7 +61,10 @@ Survey settled_survey(Session& session) {
 
 void show_status(Session& session) {
   Survey survey = settled_survey(session);
-  if (survey.revision != Revision::kNone) survey.etcd_alarm = session.operations.etcd_alarm();
+  if (survey.revision != Revision::kNone) {
+    survey.etcd_alarm = session.operations.etcd_alarm();
+    survey.etcd_machines = session.operations.client().cluster().machines;
+  }
   session.surveyor.ask_live_hosts(survey);
   const json report = fabric_report(survey);
   session.options.json ? print_json(report) : print_status(report, session.config.settings);

@@ -217,9 +217,15 @@ void add_key(CLI::App& app) {
   const CLI::Option* claim = token->add_flag("--claim")
                                  ->description("Print the one with which game servers claim ports")
                                  ->excludes("--change");
-  token->callback([path, change, claim] {
+  const CLI::Option* owner =
+      token->add_option("--owner", "With --claim: the one that is good only for this owner")
+          ->type_name("NAME")
+          ->needs("--claim");
+  token->callback([path, change, claim, owner] {
+    const ClusterKey own = read_key_file(*path).cluster.front();
+    if (*owner) return fmt::print("{}\n", owners_token(own, owner->as<std::string>()));
     const auto derive = *claim ? claim_token : read_token;
-    fmt::print("{}\n", (*change ? change_token : derive)(read_key_file(*path).cluster.front()));
+    fmt::print("{}\n", (*change ? change_token : derive)(own));
   });
   for (CLI::App* command : key->get_subcommands({}))
     command->add_option("FILE", *path, "The key file")->required();

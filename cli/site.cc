@@ -6,6 +6,7 @@
 
 #include "commands.h"
 #include "control/operate/reports.h"
+#include "control/operate/shortfalls.h"
 #include "io/clock.h"
 #include "operator_session.h"
 #include "table.h"
@@ -73,6 +74,9 @@ void drain(Session& session, const SiteTarget& target) {
   session.change(survey, [&] {
     if (target.forwarder) survey.sites[target.site].forwarder(*target.forwarder);  // Throws if there is none.
     session.heed(against_draining(survey, target.site, target.forwarder));
+    // Whoever waits for the end means to stop it. Until then it still sends replies.
+    if (target.forwarder && session.options.wait)
+      session.heed(lack_of_exits(survey, {Loss::Kind::kForwarder, target.site, target.forwarder}));
     return set_draining(session, target, true, {survey.read_at});
   });
   follow_drain(session, "packets a second", [&] { return packet_rate(session, survey, target); });

@@ -49,6 +49,8 @@ void print_status_lines(const json& report) {
     if (site["servers_draining"] == true)
       fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));
   }
+  if (const json& weakness = report["etcd_depends_on"]; !weakness.is_null())
+    fmt::print("etcd would lose its majority with {}.\n", cell_text(weakness));
   print_crowded_tables(report["crowded_tables"]);
   fmt::print("Can lose a site now: {}{}.\n",
              report["can_lose_a_site"].is_null() ? "not known" : cell_text(report["can_lose_a_site"]),

@@ -13,6 +13,7 @@
 #include "control/registry/block_file.h"
 #include "control/registry/registry.h"
 #include "control/services/local_backends.h"
+#include "control/services/superseded_backends.h"
 #include "fabric/base/timing.h"
 
 namespace ff {
@@ -104,16 +105,13 @@ struct ControlPlane::Parts {
   }
 
   void end_flows_of_displaced_backends(Agent& agent) {
-    const std::vector<BackendConfig>& backends = config_in_force->backends;
-    for (size_t at = 0; at < backends.size(); ++at) {
-      // Only as it is superseded. A later change of the target is that of their one server.
-      if (!backends[at].is_superseded || !superseded.insert(at).second ||
-          !loses_its_target(backends[at], backends))
-        continue;
+    const SupersededBackends before = superseded;
+    for (const uint16_t backend : superseded.settle(config_in_force->backends)) {
       std::vector<uint16_t> ports(UINT16_MAX);
       std::iota(ports.begin(), ports.end(), 1);
-      agent.end_udp_flows(static_cast<uint16_t>(at), ports);
+      agent.end_udp_flows(backend, ports);
     }
+    if (superseded != before) background.post([settled = superseded] { settled.store(); });
   }
 
   void serve_claim(const AdminRequest& request, const AdminServer::Reply& reply) {
@@ -304,7 +302,7 @@ struct ControlPlane::Parts {
   std::optional<Time> keys_proven_at;  // Time::max() once the registry has been told.
   ClaimedPorts first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   PortsByBackend ended_claims;
-  std::set<size_t> superseded;
+  SupersededBackends superseded;
   ClaimBook::Progress claims_progress;
   SocketDrops socket_drops;
   std::optional<NamedTargets> targets;
@@ -377,6 +375,7 @@ void ControlPlane::update(Agent& agent, Time now) {
     const NodeId id = parts_->registry.view().id;
     parts_->first_claimed = ports_of(ClaimFile(config().agent.state_dir, id).load());
     parts_->background.post([parts = parts_.get(), id] { parts->open_claims(id); });
+    parts_->superseded.load(config().agent.state_dir);
     agent.recall_blocks(BlockFile(config().agent.state_dir).load());
   }
   if (parts_->pass_news(agent, now)) {
@@ -391,6 +390,11 @@ void ControlPlane::update(Agent& agent, Time now) {
                                        config().backends[backends.size()].has_service,
                           .failing = failing,
                           .has_only_failed = parts_->applied->only_failed.contains(backends.size())});
+      if (const auto since = parts_->view.overridden_at.find(backend.name);
+          since != parts_->view.overridden_at.end()) {
+        if (backend.draining) backends.back().drained_at = since->second;
+        if (parts_->view.overrides[backend.name].weight == 0) backends.back().weightless_at = since->second;
+      }
     }
     parts_->targets = add_servers(backends, config(), parts_->claimed());
     agent.set_backends(std::move(backends));

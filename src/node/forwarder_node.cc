@@ -135,6 +135,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   }
 
   void serialize(Archive& archive) {
+    compare_faults(archive, link_.total_fault());
     archive(link_);
     if (exports_) archive(*exports_);
   }

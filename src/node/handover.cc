@@ -273,6 +273,14 @@ void Succession::hang_up(std::string_view why) {
   estate_.abandon_handover();
 }
 
+void compare_faults(Archive& archive, std::string_view fault) {
+  bool predecessor_serves = fault.empty();
+  archive(predecessor_serves);
+  if (predecessor_serves && !fault.empty())
+    throw std::runtime_error(
+        fmt::format("unlike the running node, this process cannot carry players: {}", fault));
+}
+
 // systemd waits only for a main process that is its own child when it is named. It kills any other at a stop.
 void leave_parent() {
   if (checked(fork(), "cannot leave the running node") != 0) _exit(0);

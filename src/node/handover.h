@@ -13,6 +13,7 @@
 #include "io/inheritance.h"
 #include "io/parcel_line.h"
 #include "io/poller.h"
+#include "node/freeze_guard.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -35,6 +36,7 @@ class Predecessor {
  private:
   Parcel await() const;
 
+  std::unique_ptr<FreezeGuard> guard_ = std::make_unique<FreezeGuard>();
   ParcelLine line_;
   NodeId id_ = NodeId::kNone;
 };
@@ -87,6 +89,10 @@ class Succession {
   Time give_up_at_;
   Time quiet_log_until_;
 };
+
+// For the last slice, on both sides. `fault` is why this process can serve no player, if it cannot. A
+// successor throws if only it has one.
+void compare_faults(Archive& archive, std::string_view fault);
 
 // Starts the program that is now installed where this one was, to take over from this process.
 void start_successor(const Config& config);

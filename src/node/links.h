@@ -46,6 +46,10 @@ class Link {
   virtual SlotsControl* kernel_control() { return nullptr; }
   // What keeps players' packets from passing this host.
   virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
+  std::string total_fault() const {
+    const std::optional<NetworkFault> found = fault();
+    return found && found->is_total ? found->reason : "";
+  }
   // In the background, the machine's network gets the services that are in force and those that are proposed.
   virtual void set_services(const Settings& /*settings*/) {}
   // Nothing until that is done. Then why the proposal had to be left out, or an empty string.

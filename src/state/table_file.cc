@@ -31,8 +31,8 @@ constexpr std::string_view kBackends = "backends";
 // It takes some 30 microseconds in memory, and has room for 680 holds.
 constexpr size_t kStepBytes = size_t{1} << 16;
 
-// A killed agent holds its lock until the kernel has torn it down.
-constexpr Duration kLockPatience = 2s;
+// A killed agent holds its lock until the kernel has torn it down, and a frozen successor for 3 s before.
+constexpr Duration kLockPatience = 5s;
 
 std::string read_if_present(const fs::path& path) { return fs::exists(path) ? read_small_file(path) : ""; }
 

@@ -171,9 +171,9 @@ class Fabric:
         with DIRECT.open(self.url(node, path)) as answer:
             return answer.read().decode()
 
-    def post(self, node, path):
+    def post(self, node: str, path: str, *token_options: str) -> int:
         """The status of the answer to a game server's request."""
-        token = flowfabric("key", "token", "--claim", self.folder / "fabric.key").strip()
+        token = flowfabric("key", "token", "--claim", *token_options, self.folder / "fabric.key").strip()
         request = urllib.request.Request(self.url(node, path), b"", {"Authorization": f"Bearer {token}"})
         try:
             with DIRECT.open(request) as answer:

@@ -1,6 +1,7 @@
 // Nodes behind a proxy that keeps their watches open and passes nothing on them.
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
+#include "tests/known_issue.h"
 
 namespace ff::test {
 namespace {
@@ -53,6 +54,19 @@ TEST_F(SilentWatchTest, ANodeFollowsThoughNoWatchEverGetsThrough) {
   node.join();
   operations_.set_site_draining("s0", true);
   EXPECT_TRUE(eventually([&] { return node->view().draining; }));
+}
+
+using KnownIssueSilentWatch = SilentWatchTest;
+
+// Even once its checks have found the watch silent, a node pauses for 100 ms.
+TEST_F(KnownIssueSilentWatch, ADrainTakesEffectAtOnce) {
+  Node node(forwarder_);
+  silence(1);
+  const auto began = std::chrono::steady_clock::now();
+  operations_.set_site_draining("s0", true);
+  ASSERT_TRUE(eventually([&] { return node->view().draining; }));
+  const auto took = std::chrono::steady_clock::now() - began;
+  expect_known_issue("took", [&] { EXPECT_LT(took, 100ms); });
 }
 
 // Their twin. etcd's revision runs ahead of both nodes, and their own keys come and go.

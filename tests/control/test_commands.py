@@ -111,6 +111,7 @@ def test_a_hosts_only_exit_is_not_removed(fabric: Fabric) -> None:
     fabric.restart(AGENT)
     eventually(lambda: "exit_sites of west/host0" in str(fabric.ask("status")["reason"]))
     assert "exit_sites of west/host0" in fabric.run("site", "remove", "east", status=1)
+    assert "exit_sites of west/host0" in fabric.run("forwarder", "drain", "east/0", "--wait", status=1)
 
 
 def test_undoing_a_removal_leaves_the_operators_own_drains(fabric: Fabric) -> None:
@@ -129,6 +130,20 @@ def test_a_retired_sites_hosts_return_with_their_drains(fabric: Fabric) -> None:
     fabric.run("site", "retire", "east", "--force")
     fabric.start("east-agent")
     assert eventually(lambda: fabric.ask("backend", "list", "east"))[0]["draining"]
+
+
+def test_status_names_the_machine_that_etcd_needs(fabric: Fabric) -> None:
+    assert f"etcd would lose its majority with the machine at {fabric.net}.9." in fabric.run("status")
+
+
+def test_an_owners_token_speaks_for_no_other_match(fabric: Fabric) -> None:
+    def post(verb: str, owner: str, token_of: str) -> int:
+        return fabric.post(AGENT, f"/{verb}?ports=7777&owner={owner}", "--owner", token_of)
+
+    eventually(lambda: post("claim", "first", "first") == 200)
+    for verb in ("claim", "release"):
+        assert [post(verb, owner, "second") for owner in ("first", "", "second")] == [401, 401, 409]
+    assert post("release", "first", "first") == 200
 
 
 def test_a_reload_confirms_no_other_file(fabric: Fabric) -> None:

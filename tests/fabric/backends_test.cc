@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
-
 namespace ff {
 namespace {
 
@@ -30,16 +28,15 @@ TEST(Backends, OneThatFailsARestartedAgentsFirstCheckKeepsNoTuple) {
   EXPECT_TRUE(backends.keeps_tuple(0, {0, 7}, start + 1s));
 }
 
-TEST(KnownIssueBackends, ADrainsFiveMinutesRunThroughItsAgentsRestart) {
+TEST(Backends, ADrainsFiveMinutesRunThroughItsAgentsRestart) {
   const Time drained_at{1h};
   const auto keeps_tuple_if_agent_started_at = [&](Time start) {
     Backends backends;
-    backends.set({{.accepting = false}}, start);
+    backends.set({{.accepting = false, .drained_at = drained_at}}, start);
     return backends.keeps_tuple(0, {0, 7}, drained_at + 6min);
   };
   EXPECT_FALSE(keeps_tuple_if_agent_started_at(drained_at));
-  expect_known_issue("keeps_tuple",
-                     [&] { EXPECT_FALSE(keeps_tuple_if_agent_started_at(drained_at + 4min)); });
+  EXPECT_FALSE(keeps_tuple_if_agent_started_at(drained_at + 4min));
 }
 
 }  // namespace

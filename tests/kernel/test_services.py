@@ -190,7 +190,10 @@ def test_connected_sockets_outlive_their_services_first_address(tmp_path: Path) 
         play()
 
 
-def test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target(tmp_path: Path) -> None:
+@pytest.mark.parametrize("in_two_steps", [False, True])
+def test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target(
+    tmp_path: Path, in_two_steps: bool
+) -> None:
     with one_host_lab(tmp_path) as lab, lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server:
         file, address = Path(lab.backend(1, 0)["config"]), lab.backend(1, 0)["address"]
 
@@ -207,8 +210,14 @@ def test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target(tmp_
         with lab.connect(AF_INET, SOCK_DGRAM, port=CHAT_PORT) as player:
             player.send(b"join")
             assert server.recv(9) == b"join"
+            text += '[[backend]]\nname = "new"\nservice = "arena"\n'
+            if in_two_steps:
+                reload(text)
+            text += f'target = "{address}:7000"\n'
+            with pytest.raises(subprocess.CalledProcessError):
+                reload(text)
             lab.do("backend_drain", site=1, backend=0)
-            wait_until(lambda: lab.status(lab.backend(1, 0))["draining"], "the host drains")
-            reload(text + f'[[backend]]\nname = "new"\nservice = "arena"\ntarget = "{address}:7000"\n')
+            wait_until(lambda: lab.status(lab.backend(1, 0))["backends"][0]["draining"], "it drains")
+            reload(text)
             with pytest.raises(ConnectionRefusedError):
                 exchange(player)

@@ -200,6 +200,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"hosts", status.hosts},
                  {"hosts_accepting", status.hosts_accepting},
                  {"closed_hosts", closed_hosts},
+                 {"shut_hosts", status.shut_hosts},
                  {"closed_forwarders", status.closed_forwarders},
                  {"suspect_nodes", status.suspect_nodes},
                  {"dead_nodes", status.dead_nodes},

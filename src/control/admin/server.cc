@@ -117,11 +117,15 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
       return true;
     const std::string offered = token_of(request);
     const auto is_offered = [&](const std::string& token) { return is_same_secret(token, offered); };
+    AdminRequest target = read_target(request);
+    const std::string& owner = target.query["owner"];
     return std::ranges::any_of(keys, [&](const ClusterKey& key) {
       if (is_offered(change_token(key))) return true;
-      if (read_target(request).path == "/server-id" && is_offered(claim_token(key))) return true;
+      const bool is_server =
+          is_offered(claim_token(key)) || (!owner.empty() && is_offered(owners_token(key, owner)));
+      if (target.path == "/server-id" && is_server) return true;
       if (request.method() != http::verb::post) return is_offered(read_token(key));
-      return read_target(request).is_about_claims() && is_offered(claim_token(key));
+      return target.is_about_claims() && is_server;
     });
   }
 

@@ -162,7 +162,9 @@ void find_services_of(std::span<BackendConfig> backends, const std::vector<Servi
 // Whether it stands for a server of its service. Behind a TUN device, a superseded one's is its successor's.
 bool has_own_server(const Config& config, const BackendConfig& backend);
 
-// The backend that has its service in `next` would lead its UDP flows to another target.
+// A backend that has its service in `next`, and a target. Null if there is none.
+const BackendConfig* targeted_heir(const BackendConfig& old, const std::vector<BackendConfig>& next);
+// That one would lead its UDP flows to another target.
 bool loses_its_target(const BackendConfig& old, const std::vector<BackendConfig>& next);
 
 // A service has one of the agent's ports.
@@ -177,6 +179,8 @@ void require_own_ports(const Config& config);
 
 // A line for each thing that leaves the fabric open to others, or can shut players out.
 std::vector<std::string> warnings_about(const Config& config);
+// Empty if it has none.
+std::string host_in(const std::string& url);
 // Without TLS, and beyond loopback.
 bool is_open_to_the_network(const std::string& etcd_url);
 

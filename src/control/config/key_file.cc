@@ -142,6 +142,10 @@ std::string read_token(const ClusterKey& key) { return derive("flowfabric admin 
 
 std::string claim_token(const ClusterKey& key) { return derive("flowfabric claim token", key, 16); }
 
+std::string owners_token(const ClusterKey& key, const std::string& owner) {
+  return derive("flowfabric claim token of " + owner, key, 16);
+}
+
 std::string change_token(const ClusterKey& key) { return derive("flowfabric change token", key, 16); }
 
 }  // namespace ff

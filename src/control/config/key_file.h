@@ -46,6 +46,7 @@ std::string seed_fingerprint(const Keys& keys);
 // The admin port's passwords. The first only reads, so it can be given to a metrics server.
 std::string read_token(const ClusterKey& key);
 std::string claim_token(const ClusterKey& key);  // For game servers. It only claims and releases ports.
+std::string owners_token(const ClusterKey& key, const std::string& owner);  // Likewise, only as that owner.
 std::string change_token(const ClusterKey& key);
 
 }  // namespace ff

@@ -21,11 +21,16 @@ bool keeps_positions(const std::vector<BackendConfig>& before, const std::vector
 
 }  // namespace
 
-bool loses_its_target(const BackendConfig& old, const std::vector<BackendConfig>& next) {
-  return !old.targets.empty() && std::ranges::any_of(next, [&](const BackendConfig& one) {
-    return !one.is_former() && one.service == old.service && !one.targets.empty() &&
-           one.targets != old.targets;
+const BackendConfig* targeted_heir(const BackendConfig& old, const std::vector<BackendConfig>& next) {
+  const auto heir = std::ranges::find_if(next, [&](const BackendConfig& one) {
+    return !one.is_former() && one.service == old.service && !one.targets.empty();
   });
+  return heir != next.end() ? &*heir : nullptr;
+}
+
+bool loses_its_target(const BackendConfig& old, const std::vector<BackendConfig>& next) {
+  const BackendConfig* heir = targeted_heir(old, next);
+  return !old.targets.empty() && heir != nullptr && heir->targets != old.targets;
 }
 
 void check_reload(const Config& running, const Config& next, const OperatorsWord& word) {
@@ -72,7 +77,8 @@ void check_reload(const Config& running, const Config& next, const OperatorsWord
   for (size_t at = 0; at < std::min(running.backends.size(), next.backends.size()); ++at) {
     const BackendConfig& old = running.backends[at];
     require(
-        old.is_former() || !next.backends[at].is_superseded || word.drained_backends.contains(old.name) ||
+        !old.has_service || (old.is_superseded && targeted_heir(old, running.backends) != nullptr) ||
+            !next.backends[at].is_superseded || word.drained_backends.contains(old.name) ||
             !loses_its_target(old, next.backends),
         "backend",
         fmt::format("{} serves the renamed service at another target, and its players would move; drain it "

@@ -10,19 +10,24 @@
 namespace ff {
 namespace {
 
-// By the parser that will make the connection, since a name may begin like an address.
 bool is_on_loopback(const std::string& url) {
-  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
-  char* found = nullptr;
-  curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
-  if (curl_url_get(parsed.get(), CURLUPART_HOST, &found, 0) != CURLUE_OK) return false;
-  const std::string host = found;
-  curl_free(found);
+  const std::string host = host_in(url);
   const std::optional<Endpoint> endpoint = Endpoint::parse(host + ":1");
   return host == "localhost" || (endpoint && is_loopback(endpoint->address));
 }
 
 }  // namespace
+
+// By the parser that will make the connection, since a name may begin like an address.
+std::string host_in(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* found = nullptr;
+  curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
+  if (curl_url_get(parsed.get(), CURLUPART_HOST, &found, 0) != CURLUE_OK) return "";
+  std::string host = found;
+  curl_free(found);
+  return host;
+}
 
 bool is_open_to_the_network(const std::string& etcd_url) {
   return !etcd_url.starts_with("https://") && !is_on_loopback(etcd_url);

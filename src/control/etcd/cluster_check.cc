@@ -16,8 +16,11 @@ Cluster Cluster::listed_in(const std::string& body) {
   const auto id = "/header/cluster_id"_json_pointer;
   if (!answer.contains(id)) return {};
   Cluster cluster{answer[id].dump()};
-  for (const nlohmann::json& member : read_list(answer, "members"))
+  for (const nlohmann::json& member : read_list(answer, "members")) {
     cluster.members.insert(member.value("ID", ""));
+    const nlohmann::json& urls = read_list(member, "peerURLs");
+    if (!urls.empty() && !member.value("isLearner", false)) cluster.machines.push_back(host_in(urls[0]));
+  }
   return cluster;
 }
 

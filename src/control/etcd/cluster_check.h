@@ -11,7 +11,8 @@ namespace ff::etcd {
 
 struct Cluster {
   std::string id;
-  std::set<std::string> members{};  // Empty if it has not said.
+  std::set<std::string> members{};      // Empty if it has not said.
+  std::vector<std::string> machines{};  // The host of each member that votes.
 
   // With no id, if that is not etcd's list of members.
   static Cluster listed_in(const std::string& body);

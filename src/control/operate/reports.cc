@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "control/operate/etcd_spread.h"
 #include "control/operate/safety.h"
 
 namespace ff {
@@ -124,9 +125,11 @@ json fabric_report(const Survey& survey) {
   const bool is_known = !survey.view.is_null() && (objection || survey.revision != Revision::kNone);
   const Objection reason =
       is_known || objection ? objection : "etcd does not answer, so the drains are not known";
+  const std::optional<std::string> weakness = weakness_of_etcd(survey);
   const auto if_seen = [&](const json& value) { return survey.view.is_null() ? json() : value; };
   return {{"sites", sites},
           {"etcd_reachable", survey.revision != Revision::kNone && survey.etcd_alarm.empty()},
+          {"etcd_depends_on", weakness ? json(*weakness) : json()},
           {"seen_by", field(survey.view, "name")},
           {"roll", survey.roll().size()},
           {"panels_in_place", field(survey.view, "panels_in_place")},

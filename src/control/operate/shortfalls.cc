@@ -60,7 +60,8 @@ bool seen_closed(const Survey& survey, const SurveyedHost& host, ServiceId servi
 // etcd knows nothing of health. A forwarder knows it by service, and the host's own agent by backend.
 bool known_to_fail(const Survey& survey, const SurveyedHost& host, const BackendRecord& backend) {
   // A weight of 0 closes the service too, but not to claims.
-  if (backend.weight > 0 && seen_closed(survey, host, backend.service)) return true;
+  const bool may_take_claims = backend.weight == 0 && !is_listed(survey, "shut_hosts", host.record.node);
+  if (!may_take_claims && seen_closed(survey, host, backend.service)) return true;
   if (!host.status.contains("backends")) return false;
   return std::ranges::any_of(host.status["backends"], [&](const nlohmann::json& one) {
     return one["name"] == backend.name && one["healthy"] == false;
@@ -106,15 +107,18 @@ std::optional<std::string> lack_of_paths(const Survey& survey, SiteId site) {
 }
 
 // The threads of a process share one route, which the drain of any withdraws.
+bool is_withdrawn_by(const Loss& loss, const Survey& survey, const SurveyedForwarder& one) {
+  return std::ranges::any_of(survey.sites[one.record.node.site].forwarders,
+                             [&](const SurveyedForwarder& other) {
+                               return other.record.node.address.address == one.record.node.address.address &&
+                                      (other.draining || takes_route(loss, other.record));
+                             });
+}
+
 std::optional<std::string> lack_of_ways_in(const Survey& survey, const Loss& loss) {
   for (const SurveyedSite& site : survey.sites) {
     for (const SurveyedForwarder& one : site.forwarders) {
-      const auto withdraws_its_route = [&](const SurveyedForwarder& other) {
-        return other.record.node.address.address == one.record.node.address.address &&
-               (other.draining || takes_route(loss, other.record));
-      };
-      if (takes_players(survey, one) && std::ranges::none_of(site.forwarders, withdraws_its_route))
-        return std::nullopt;
+      if (takes_players(survey, one) && !is_withdrawn_by(loss, survey, one)) return std::nullopt;
     }
   }
   return (loss.kind == Loss::Kind::kSite
@@ -127,7 +131,10 @@ std::optional<std::string> lack_of_ways_in(const Survey& survey, const Loss& los
 class ExitsLeft {
  public:
   ExitsLeft(const Survey& survey, const Loss& loss) {
-    const auto lives = [&](const SurveyedForwarder& one) { return !is_dead(survey, one.record.node); };
+    const auto lives = [&](const SurveyedForwarder& one) {
+      const bool will_stop = loss.kind == Loss::Kind::kForwarder && is_withdrawn_by(loss, survey, one);
+      return !will_stop && !is_dead(survey, one.record.node);
+    };
     for (SiteId id = 0; id < survey.sites.size(); ++id) {
       const SurveyedSite& site = survey.sites[id];
       live_.set(id, !takes_site(loss, id) && may_be_alive(survey, id) &&
@@ -203,14 +210,16 @@ std::string lack_of_backends(const Survey& survey, const Loss& loss, ServiceId s
 }  // namespace
 
 std::optional<std::string> lack_of_exits(const Survey& survey, const Loss& loss) {
-  if (!takes_site(loss, loss.site)) return std::nullopt;
+  if (!takes_site(loss, loss.site) && loss.kind != Loss::Kind::kForwarder) return std::nullopt;
+  const std::string lost =
+      survey.sites[loss.site].name + (loss.forwarder ? fmt::format("/{}", *loss.forwarder) : "");
   const ExitsLeft exits(survey, loss);
   for (const SurveyedSite& site : survey.sites) {
     for (const auto& [host, admin, status] : site.hosts) {
-      if (host.exit_sites.has(loss.site) && host.node.site != loss.site && !exits.serve(host) &&
+      if (host.exit_sites.has(loss.site) && !takes_site(loss, host.node.site) && !exits.serve(host) &&
           !is_dead(survey, host.node))
-        return fmt::format("without {}, no forwarder in the exit_sites of {}/{} would send its replies",
-                           survey.sites[loss.site].name, site.name, host.name);
+        return fmt::format("without {}, no forwarder in the exit_sites of {}/{} would send its replies", lost,
+                           site.name, host.name);
     }
   }
   return std::nullopt;

@@ -8,10 +8,11 @@ namespace ff {
 
 struct Loss {
   enum class Kind : uint8_t {
-    kSite,      // It goes dark.
-    kRemoval,   // Of the site, as it ends.
-    kRoutes,    // The site's, or those of one of its forwarders.
-    kBackends,  // Those of the hosts, or one of them.
+    kSite,       // It goes dark.
+    kRemoval,    // Of the site, as it ends.
+    kRoutes,     // The site's, or those of one of its forwarders.
+    kForwarder,  // It stops, and so do those that are drained.
+    kBackends,   // Those of the hosts, or one of them.
   };
 
   Kind kind = Kind::kSite;

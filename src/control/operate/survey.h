@@ -48,6 +48,7 @@ struct Survey {
   std::shared_ptr<const Membership> membership{};  // Null if etcd did not answer.
   std::vector<Service> services{};                 // By number.
   std::set<ServiceId> once_served{};               // By a host that is no longer registered.
+  std::vector<std::string> etcd_machines{};        // As in etcd::Cluster, if it was asked.
 
   Roll roll() const {
     const auto is_on_it = [&](SiteId site) {

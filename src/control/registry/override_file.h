@@ -13,6 +13,8 @@ class OverrideFile {
   explicit OverrideFile(const AgentConfig& config);
 
   const Overrides& overrides() const { return overrides_; }
+  // When each backend's last changed, so that a restart does not begin a drain's time again.
+  std::map<std::string, Time> changed_at() const;
   // Empty unless they were made in the fabric with this identity.
   std::vector<etcd::Entry> writes_in(uint64_t fabric) const;
   void store(const Overrides& overrides, uint64_t fabric, const std::vector<etcd::Entry>& writes);
@@ -21,6 +23,7 @@ class OverrideFile {
  private:
   std::filesystem::path path_;
   Overrides overrides_;
+  std::map<std::string, int64_t> changed_at_s_;  // By the wall clock.
   uint64_t fabric_ = 0;
   std::vector<etcd::Entry> writes_;
 };

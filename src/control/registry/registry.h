@@ -25,7 +25,8 @@ class Registry {
     EtcdRevision etcd_revision = EtcdRevision::kNone;  // How far a forwarder has read.
     bool draining = false;                             // The operator has drained this forwarder or its site.
     SiteSet drained_sites;
-    Overrides overrides;                        // An agent's own.
+    Overrides overrides;  // An agent's own.
+    std::map<std::string, Time> overridden_at;
     std::string refusal;                        // Why the node can never join.
     std::string trouble;                        // Why the membership may be out of date.
     std::string service_difference;             // Between the node's file and the fabric's record.

@@ -77,6 +77,11 @@ class Notifier {
   // Refusals are kept apart, so that a flood of them leaves the resets.
   const EndingLog& resets() const { return resets_; }
   const EndingLog& refusals() const { return refusals_; }
+  // What this process has told clients before it had this node.
+  void inherit(const Notifier& earlier) {
+    resets_ = earlier.resets_;
+    refusals_ = earlier.refusals_;
+  }
 
   // The logs may be long, so a forwarder's go ahead in slices. When saving, true once they have caught up.
   bool carry_slice(Archive& archive);

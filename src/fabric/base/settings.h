@@ -63,6 +63,9 @@ struct LocalBackend {
   bool is_former = false;
   std::vector<Endpoint> targets{};
   std::vector<uint16_t> targeted_ports{};  // Those whose claims, live or lapsed, have targets of their own.
+  // When the operator did so, which may be before this process began.
+  Time drained_at = Time::max();
+  Time weightless_at = Time::max();
 };
 
 }  // namespace ff

@@ -31,7 +31,9 @@ void count_host(const Peers& peers, const HostRecord& host, ForwarderStatus& sta
   for (const BackendRecord& backend : host.backends)
     (peers.accepts(host.node.id, backend.service) ? open : closed) |= uint64_t{1} << backend.service;
   ++status.hosts;
-  status.hosts_accepting += open != 0 || peers.takes_only_claims(*peers.find(host.node.id)) ? 1 : 0;
+  const bool takes_claims = peers.takes_only_claims(*peers.find(host.node.id));
+  if (closed != 0 && !takes_claims) status.shut_hosts.push_back(host.node.id);
+  status.hosts_accepting += open != 0 || takes_claims ? 1 : 0;
   if (closed != 0) status.closed_hosts.emplace_back(host.node.id, closed);
 }
 

@@ -142,10 +142,13 @@ class Backends {
     spells_.resize(backends.size());
     for (size_t position = 0; position < backends.size(); ++position) {
       auto& [closed_at, failed_at, weightless_at] = spells_[position];
-      closed_at = backends[position].accepting ? Time::max() : std::min(closed_at, now);
+      closed_at = backends[position].accepting ? Time::max()
+                                               : std::min({closed_at, now, backends[position].drained_at});
       failed_at = backends[position].failing ? std::min(failed_at, now) : Time::max();
       if (backends[position].has_only_failed) failed_at = std::min(failed_at, now - 2 * kAnswerDue);
-      weightless_at = backends[position].weight == 0 ? std::min(weightless_at, now) : Time::max();
+      weightless_at = backends[position].weight == 0
+                          ? std::min({weightless_at, now, backends[position].weightless_at})
+                          : Time::max();
     }
   }
 

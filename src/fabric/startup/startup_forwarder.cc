@@ -236,6 +236,7 @@ void StartupForwarder::follow_id() {
   next->node.clocks.advance(before.now());
   next->node.clocks.adopt(before.clocks.ballot());
   next->node.counters = before.counters;
+  next->node.notifier.inherit(before.notifier);
   next->node.transport.number_from(unused_sequence());
   next->earlier_ids = std::move(speaker_->earlier_ids);
   if (before.transport.has_sent()) next->earlier_ids.insert(before.self.id);
@@ -348,7 +349,8 @@ void StartupForwarder::hand_over(Forwarder& forwarder, Time now) {
                            .unused_sequence = unused_sequence(),
                            .clock = node.clocks.ballot(),
                            .counters = node.counters,
-                           .routes = speaker_->routes_to_keep()};
+                           .routes = speaker_->routes_to_keep(),
+                           .notifier = &node.notifier};
   forwarder.inherit(legacy);
   for (const std::vector<uint8_t>& datagram : std::exchange(datagrams_, {}))
     forwarder.on_datagram(datagram, now);
