@@ -63,7 +63,10 @@ void HostServers::resume(const Config& config, std::span<Hold> holds) {
 // Version 0.5.0 did not note such a flow's server.
 void HostServers::bind_masqueraded(std::span<Hold> holds) {
   absl::flat_hash_map<Flow, TrackedFlow> all;
-  tracked_.for_each_masqueraded([&](const TrackedFlow& one) { all[one.flow] = one; });
+  tracked_.for_each_masqueraded([&](const TrackedFlow& one) {
+    // A new port alone may be a redirect's, and the host's own addresses are not known yet.
+    if (one.at_server.client.address != one.flow.client.address) all[one.flow] = one;
+  });
   if (all.empty()) return;
   for (Hold& hold : holds) {
     const auto found = hold.id != HoldId::kNone ? all.find(hold.flow) : all.end();
@@ -95,13 +98,19 @@ void HostServers::look(const std::map<unsigned, Device>& devices) {
   watch_.look(devices);
 }
 
+bool HostServers::is_own(const IpAddress& address) const {
+  const std::scoped_lock lock(mutex_);
+  return own_addresses_.contains(address);
+}
+
 void HostServers::name(const NamedTargets& named) {
   load();
   const NamedTargets before = std::exchange(named_, named);
   list_watched();
   if (!std::exchange(is_named_, true)) {
     remove_older_targets(state_dir_);
-    watch_.start(watched_);
+    // This process's claim book may have heard their successors already.
+    went_unseen_ = watch_.start(watched_);
   }
   take_news();
   note_changed(records_.change_each([this](ServerRecord& record) {
@@ -138,8 +147,7 @@ std::optional<bpf::Target> HostServers::target_among(const Targets& targets, con
                                                      Origin origin) const {
   for (const Endpoint& server : targets) {
     if (server.address.is_v4() != port.end.address.is_v4()) continue;
-    const std::scoped_lock lock(mutex_);
-    return bpf::Target{0, server, origin, own_addresses_.contains(server.address)};
+    return bpf::Target{0, server, origin, is_own(server.address)};
   }
   return std::nullopt;
 }
@@ -176,13 +184,22 @@ void HostServers::follow_names(ServerRecord& record) const {
   if (claim != nullptr && claim->server != record.claim) {
     record.is_gone = true;
   } else if (record.target.origin == Origin::kSetting) {
-    record.target =
-        target_of_backend(static_cast<ServiceId>(record.service), record.port).value_or(record.target);
+    follow_backend(record);
   } else if (claim != nullptr && record.target.origin == Origin::kClaim) {
     const bpf::Target target =
         target_among(claim->targets, record.port, Origin::kClaim).value_or(record.target);
     if (std::exchange(record.target, target) != target) record.targeted_at = claim->targeted_at;
   }
+}
+
+// The port may have moved to another service, or the services may have other numbers. Only an equal target
+// shows that the port's present backend has the flow's server.
+void HostServers::follow_backend(ServerRecord& record) const {
+  const std::optional<ServiceId> service = service_of(record.port);
+  if (!service) return;
+  const std::optional<bpf::Target> target = target_of_backend(*service, record.port);
+  if (target == record.target) record.service = *service;
+  if (target && record.service == *service) record.target = *target;
 }
 
 std::optional<ServerNumber> HostServers::choose(const Flow& flow, FindHold find_hold) {
@@ -271,7 +288,8 @@ bool HostServers::prepare(Bytes packet, FindHold find_hold) {
   if (notes_.are_in_use() && is_settled(*hold) && target_of(*hold) == bpf::Target{} &&
       notes_.is_unsettled(flow)) {
     // The kernel cannot tell whose a masqueraded packet is once it has waited for ARP.
-    if (const std::optional<TrackedFlow> tracked = tracked_.find(flow)) bind_if_masqueraded(*hold, *tracked);
+    const std::optional<TrackedFlow> tracked = tracked_.find(flow);
+    if (tracked && !is_own(tracked->at_server.service.address)) bind_if_masqueraded(*hold, *tracked);
   }
   if (!flow.is_tcp()) check_listener(*hold);
   const std::optional<bpf::Target> target = target_of(*hold);
@@ -291,6 +309,8 @@ bool HostServers::lead(const Hold& hold, const bpf::Target& target) {
   if (!notes_.lead(flow, target)) return false;
   if (target.is_redirect()) {
     if (is_settled(hold) && notes_.unmap_if_dropped(flow)) tracked_.restore(flow, target.server);
+  } else if (target.device != 0 && flow.is_tcp() && !hold.connecting() && (hold.client_fin || !hold.open())) {
+    tracked_.forget(flow);  // Netfilter does not see its end.
   } else if (target.origin == Origin::kLearnt && flow.is_tcp() && hold.open() && notes_.routes_by_marks()) {
     const std::optional<bpf::Question> question = notes_.find_question(flow, target);
     if (question && question->is_marked_if_tracked) {
@@ -446,6 +466,7 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
   if (std::exchange(has_changes_, false)) visit_changed(holds);
   // Only now has no note of a container's players been left for its successor.
   if (const auto links = std::exchange(new_links_, std::nullopt)) notes_.set_links(*links);
+  if (!gone_.empty()) watch_.forget_neighbours(std::exchange(gone_, {}));
   std::vector<Flow> lost;
   if (losses_.empty()) return lost;
   absl::erase_if(losses_, [&](const auto& one) {
@@ -464,7 +485,10 @@ void HostServers::take_news() {
     new_links().erase(news.address);
     if (news.kind != TargetNews::Kind::kGone && news.link != 0 && watched_.contains(news.address))
       new_links()[news.address] = news.link;
-    if (news.kind == TargetNews::Kind::kGone) end_servers_at({news.address, news.last_seen});
+    if (news.kind == TargetNews::Kind::kGone) {
+      end_servers_at({news.address, news.last_seen});
+      gone_.push_back(news);
+    }
     if (news.kind != TargetNews::Kind::kSilent || !watched_.contains(news.address)) continue;
     silent_[news.address] = clock_now();
     records_.for_each([&](const ServerRecord& record) {
@@ -481,7 +505,7 @@ void HostServers::end_servers_at(const ReplacedTarget& target) {
     record.is_gone |= record.is_away() && record.target.server.address == target.address &&
                       record.targeted_at < target.last_seen && !outlives_it;
   }));
-  ended_[target.address] = target.last_seen;
+  ended_[target.address] = went_unseen_.erase(target.address) > 0 ? began_at_ : target.last_seen;
   ends_due_ = {};
 }
 
@@ -563,6 +587,8 @@ void HostServers::note_absence(const Hold& hold) {
   notes_.forget(hold.flow);
   const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
   if (!hold.flow.is_tcp() && record != nullptr && !record->is_gone) return;
+  // Its entry would make NAT change the port of this client's flow to the address's next container.
+  if (record != nullptr && record->target.origin == Origin::kLearnt) tracked_.forget(hold.flow);
   const bool has_closed = hold.flow.is_tcp() && hold.server_fin;
   losses_.try_emplace(hold.id, Loss{hold.flow, has_closed ? clock_now() + kOutageAllowed : Time{}});
 }

@@ -75,6 +75,7 @@ class HostServers {
   bool is_there(const ServerRecord& record) const;
   bool is_there(const Hold& hold) const { return target_of(hold).has_value(); }
   bool has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const;
+  bool is_own(const IpAddress& address) const;
   void check_listener(Hold& hold);
   void choose_again(Hold& hold);
   bool may_be_restart(const Hold& hold, const UdpListener& listener) const;
@@ -87,6 +88,7 @@ class HostServers {
   void bind(Hold& hold, const bpf::Target& target);
   bool is_outdated(const ClaimedTarget& claim) const;
   void follow_names(ServerRecord& record) const;
+  void follow_backend(ServerRecord& record) const;
   void take_news();
   FlowNotes::Links& new_links() { return new_links_ ? *new_links_ : new_links_.emplace(notes_.links()); }
   void tell_waiting(FindHold find_hold, Time asked_since);
@@ -108,11 +110,13 @@ class HostServers {
   TargetWatch watch_{state_dir_};
   bool is_loaded_ = false;
   bool is_named_ = false;
+  const std::chrono::steady_clock::time_point began_at_ = std::chrono::steady_clock::now();
 
   TargetWatch::Addresses watched_;
   absl::flat_hash_map<IpAddress, Time> silent_;  // With the time of the verdict.
   // When each container was last seen that has gone, until its claims have ended too.
   absl::flat_hash_map<IpAddress, std::chrono::steady_clock::time_point> ended_;
+  TargetWatch::Addresses went_unseen_;  // Before this process began to watch.
   std::bitset<UINT16_MAX + 1> changed_ports_;
   absl::flat_hash_set<bpf::PortKey> moved_ports_;  // Some of their flows have a new target.
   bool has_changes_ = false;
@@ -121,6 +125,7 @@ class HostServers {
   absl::flat_hash_map<HoldId, Loss> waiting_;    // When each first sent to its silent server.
   absl::flat_hash_map<HoldId, Loss> displaced_;  // When the host's NAT first chose another server for each.
   std::optional<FlowNotes::Links> new_links_;
+  std::vector<TargetNews> gone_;  // Their flows may still have notes.
   Time asked_since_{};
   std::vector<Flow> unreached_;
   Time ends_due_{};

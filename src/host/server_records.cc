@@ -67,6 +67,15 @@ std::optional<ServerNumber> ServerRecords::find_or_add(ServerRecord record) {
     std::rotate(entry, entry + 1, entries.end());
     return record.number;
   }
+  // One server's claims must not use up the port's numbers. An earlier date can only end a flow sooner.
+  if (entries.size() >= kServerNumbers / 4) {
+    for (const Entry& entry : std::views::reverse(entries)) {
+      ServerRecord alike = record;
+      alike.number = entry.record.number;
+      alike.targeted_at = std::min(record.targeted_at, entry.record.targeted_at);
+      if (entry.record == alike) return alike.number;
+    }
+  }
   record.number = ServerRecord::kClaimedAsAsked;
   if (record.target.origin != bpf::Origin::kNone) {
     do ++record.number;

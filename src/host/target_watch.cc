@@ -15,14 +15,18 @@ constexpr Duration kSlowestAnswer = 30s;
 
 }  // namespace
 
-void TargetWatch::start(const Addresses& addresses) {
+TargetWatch::Addresses TargetWatch::start(const Addresses& addresses) {
+  Addresses gone;
   for (const Station& station : file_.read()) {
     if (!addresses.contains(station.address)) continue;
     Server& server = servers_[station.address] = {
         .station = station, .answered_at = clock_now(), .seen_at = std::chrono::steady_clock::now()};
-    if (station.link != 0 && !netlink_.find_guest_link(station.link)) note_gone(server);
+    if (station.link == 0 || netlink_.find_guest_link(station.link)) continue;
+    note_gone(server);
+    gone.insert(station.address);
   }
   is_started_ = true;
+  return gone;
 }
 
 void TargetWatch::watch(Addresses addresses) {
@@ -55,9 +59,22 @@ void TargetWatch::note_ends_taken() {
   if (news_.empty()) has_open_ends_ = false;
 }
 
+void TargetWatch::forget_neighbours(std::span<const TargetNews> gone) {
+  const std::scoped_lock lock(mutex_);
+  to_forget_.insert(to_forget_.end(), gone.begin(), gone.end());
+  is_in_hurry_ = true;
+}
+
+std::vector<TargetNews> TargetWatch::take_to_forget() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(to_forget_, {});
+}
+
 void TargetWatch::look(const std::map<unsigned, Device>& devices) {
   if (!is_started_) return;
   take_wishes();
+  // Linux would send the next container's packets to the last one's hardware address.
+  for (const TargetNews& gone : take_to_forget()) netlink_.forget_neighbour(gone.device, gone.address);
   if (servers_.empty()) return save();
   if (!calls_) calls_.emplace();
   const Time now = clock_now();
@@ -198,19 +215,17 @@ void TargetWatch::ask(Server& server, const std::map<unsigned, Device>& devices,
   if (server.unanswered++ == 0) server.silent_since = now;
 }
 
-// Linux would send the next container's packets to this one's hardware address.
 void TargetWatch::note_gone(Server& server) {
   Station& station = server.station;
   tell(server, TargetNews::Kind::kGone);
   station = {.address = station.address, .device = station.device, .has_answered = true};
   is_saved_ = false;
-  netlink_.forget_neighbour(station.device, station.address);
 }
 
 void TargetWatch::tell(Server& server, TargetNews::Kind kind) {
   if (std::exchange(server.told, kind) == kind) return;
   const std::scoped_lock lock(mutex_);
-  news_.push_back({kind, server.station.address, server.seen_at, server.station.link});
+  news_.push_back({kind, server.station.address, server.seen_at, server.station.device, server.station.link});
   has_news_ = true;
   if (kind == TargetNews::Kind::kGone) has_open_ends_ = true;
 }

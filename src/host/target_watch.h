@@ -22,6 +22,7 @@ struct TargetNews {
   Kind kind;
   IpAddress address;
   std::chrono::steady_clock::time_point last_seen;
+  uint32_t device;
   uint32_t link;  // The host's end of it, or 0.
 };
 
@@ -35,8 +36,8 @@ class TargetWatch {
   void look(const std::map<unsigned, Device>& devices);
 
   // The others are for the packet thread. Before this one nothing is watched, and after it the news has the
-  // containers that went while no agent ran.
-  void start(const Addresses& addresses);
+  // containers that went while no agent ran. It returns their addresses.
+  Addresses start(const Addresses& addresses);
   void watch(Addresses addresses);
   // A claim vouches for it, so its silence so far does not count.
   void expect(const IpAddress& address);
@@ -48,6 +49,8 @@ class TargetWatch {
   Time asked_since() const { return asked_since_; }
   // Nothing leads any more to the containers that the news has called gone, so the file may forget them.
   void note_ends_taken();
+  // For containers that have gone, once nothing is sent to them. Linux would keep such a packet for the next.
+  void forget_neighbours(std::span<const TargetNews> gone);
 
  private:
   // Who has an address. It is saved for the next agent.
@@ -72,6 +75,7 @@ class TargetWatch {
   };
 
   void take_wishes();
+  std::vector<TargetNews> take_to_forget();
   void on_answer(const NeighbourAnswer& answer);
   unsigned find_link(const Station& station, const HardwareAddress& hardware_address);
   void judge(Server& server, Time now);
@@ -95,6 +99,7 @@ class TargetWatch {
   Addresses expected_;
   Addresses due_;
   std::vector<TargetNews> news_;
+  std::vector<TargetNews> to_forget_;
   std::atomic<Time> asked_since_{};
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> has_open_ends_ = false;

@@ -13,9 +13,8 @@
 namespace ff {
 
 struct TrackedFlow {
-  bool is_masqueraded() const {
-    return at_server.service != flow.service && at_server.client.address != flow.client.address;
-  }
+  // NAT also changes a client's port if another entry has the same ends at the server.
+  bool is_masqueraded() const { return at_server.service != flow.service && at_server.client != flow.client; }
 
   Flow flow;
   Flow at_server;  // After NAT.

@@ -51,8 +51,7 @@ namespace ff::bpf {
     return true;
   const bool is_watched = watch->buffer != 0 && watch->kind < Watch::kDirect;
   const bool has_other_source = is_watched && (kAsIs | watch->flow.end.port) == skb->tc_index &&
-                                watch->flow.is_tcp == packet.is_tcp() &&
-                                watch->flow.client.address != packet.source.address;
+                                watch->flow.is_tcp == packet.is_tcp() && watch->flow.client != packet.source;
   const bool is_in_hand = is_watched && watch->flow.client == packet.source;
   if (packet.is_tcp() && !is_syn(packet) && !has_other_source)
     return !is_in_hand || !has_left_own_server(skb, hand, *watch);

@@ -88,7 +88,10 @@ inline bool is_local_datagram(const Hand& hand) {
   answer(*question, turn.to);
   if ((packet.flags & (tcp::kSyn | tcp::kFin | tcp::kRst)) != 0)
     question->is_open = (packet.flags & tcp::kSyn) != 0;
-  if (turn.to == packet.source) return;
+  if (turn.to == packet.source) {
+    if (!turn.is_local) skb->tc_index = kLeftToHost;
+    return;
+  }
   if (!is_anycast(turn.to.address)) {
     if (!is_local_datagram(hand) || !is_anycast(packet.source.address)) return;
     if (!question->is_translated) question->turns_to = packet.source.address;

@@ -67,7 +67,7 @@ enum class Origin : uint8_t { kNone, kLearnt, kSetting, kClaim };
 // Where a service's port leads.
 struct Target {
   bool operator==(const Target&) const = default;
-  // The host's NAT also gives the player another address, so only that NAT can lead the flow.
+  // The host's NAT also gives the player another address or port, so only that NAT can lead the flow.
   bool hides_player() const { return origin == Origin::kLearnt && !is_local && device == 0; }
   bool is_redirect() const { return origin == Origin::kLearnt && is_local; }
 

@@ -47,12 +47,13 @@ inline bool is_on_targeted_port(const FlowKey& flow) {
          question->asked == flow.end;
 }
 
-// A container may have been given another address.
+// A container may have been given another address. Without a link of its own, its hardware address may be a
+// gateway's.
 inline bool is_same_server(const FlowTarget& known, const Target& target, uint32_t station) {
   const Target& first = known.target;
   return first.server.port == target.server.port &&
          (first.server.address == target.server.address || (first.is_local && target.is_local) ||
-          (station != 0 && station == known.station));
+          (station != 0 && station == known.station && target_links.find(first.server.address) != nullptr));
 }
 
 // For a packet that the host's NAT has led to `target`. True if its flow began at another server, whose port
