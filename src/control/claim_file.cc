@@ -7,6 +7,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "control/memory_copy.h"
 #include "control/replace_file.h"
 
 namespace ff {
@@ -83,9 +84,11 @@ bool ClaimFile::try_to_own() {
 }
 
 HeldClaims ClaimFile::load() {
-  std::ifstream file(path_);
+  const bool is_copy_doubted = latest_of(path_) == path_ && latest_of(doubted_path_) != doubted_path_;
+  std::ifstream file;
+  if (!is_copy_doubted) file.open(latest_of(path_));
   const bool doubted = !file.is_open();
-  if (doubted) file.open(doubted_path_);
+  if (doubted) file.open(latest_of(doubted_path_));
   if (!file.is_open()) return {};
   const auto attempt = [this](auto read) {
     try {
@@ -123,12 +126,17 @@ void ClaimFile::save(const HeldClaims& claims) const {
                     claim.server});
     if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
   }
-  replace_file(path_, json{{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}}.dump());
+  const std::string text = json{{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}}.dump();
+  replace_file(path_, text);
+  replace_memory_copy(path_, text);
   remove(doubted_path_);
+  remove(latest_of(doubted_path_));
 }
 
 void ClaimFile::doubt() const {
-  if (exists(path_)) rename(path_, doubted_path_);
+  for (const std::filesystem::path& file : {latest_of(path_), path_}) {
+    if (exists(file)) rename(file, file.parent_path() / doubted_path_.filename());
+  }
 }
 
 }  // namespace ff

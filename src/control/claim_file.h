@@ -35,6 +35,7 @@ struct HeldClaim {
   Targets targets{};
   Clock::time_point targeted_at{};
   Clock::time_point target_repeated_at{};  // By a renewal, which may be the next container's.
+  Clock::time_point vanished_after{};      // If its target's end has ended it: when that was last seen.
   bool is_leased = false;  // Its port is one of the host's leases, and stays in etcd when it ends.
   std::optional<Clock::time_point> rests_until{};  // Once such a claim has ended.
   // Tells its server from others. It stays through renewals, new targets, and that server's claim after a

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "control/memory_copy.h"
 #include "control/replace_file.h"
 
 namespace ff {
@@ -203,7 +204,7 @@ void PortLeases::release_unheld(Store& store) {
 }
 
 void PortLeases::load() {
-  std::ifstream file(path_);
+  std::ifstream file(latest_of(path_));
   try {
     const nlohmann::json stored = file.is_open() ? nlohmann::json::parse(file) : nlohmann::json::object();
     if (stored.value("host", NodeId::kNone) != self_.host) return;
@@ -224,7 +225,9 @@ void PortLeases::save(const std::vector<ServicePort>& but) {
       rows.push_back({port.service, port.port, lease.is_held, lease.written});
   }
   unlocked(mutex_, [&] {
-    replace_file(path_, nlohmann::json{{"host", self_.host}, {"leases", std::move(rows)}}.dump());
+    const std::string text = nlohmann::json{{"host", self_.host}, {"leases", std::move(rows)}}.dump();
+    replace_file(path_, text);
+    replace_memory_copy(path_, text);
   });
 }
 

@@ -24,6 +24,10 @@ class HostServers {
 
   // For an agent with new maps, before its programs are attached. `holds` are the records of its table.
   void resume(const Config& config, std::span<Hold> holds);
+  // Throws unless a successor would find every server in state_dir.
+  void require_written() const {
+    if (!records_.empty()) records_.require_written(), watch_.require_written();
+  }
   void set_services(MachineServices services);
   // A successor calls this first when it has taken over, and none of those below before that.
   void name(const NamedTargets& named);

@@ -37,6 +37,7 @@ class ServerRecords {
 
   // A successor reads the file only when its predecessor has stopped writing it.
   void load();
+  void require_written() const { file_.require_written(); }
   // A write may have failed, as on a full disk.
   void mend_file(Time now);
   bool empty() const { return ports_.empty(); }

@@ -51,6 +51,7 @@ class TargetWatch {
   void note_ends_taken();
   // For containers that have gone, once nothing is sent to them. Linux would keep such a packet for the next.
   void forget_neighbours(std::span<const TargetNews> gone);
+  void require_written() const { file_.require_written(); }
 
  private:
   // Who has an address. It is saved for the next agent.

@@ -13,6 +13,7 @@
 
 #include <fstream>
 
+#include "control/memory_copy.h"
 #include "fabric/tables/hold_table.h"
 #include "io/clock.h"
 
@@ -22,14 +23,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSharedMemory = "/dev/shm";
-constexpr std::string_view kMovedTables = "/dev/shm/flowfabric-table-";
 constexpr int kTableFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW;
 constexpr uid_t kLastSystemUser = 999;    // At any other's logout, systemd removes its files in /dev/shm.
 constexpr Duration kAbandonedAfter = 1h;  // Its host has long stopped for good.
-
-bool names_a_moved_table(const fs::path& path) {
-  return path.string().starts_with(kMovedTables) && path.parent_path() == kSharedMemory;
-}
 
 // It is if the machine's first process has the same one. Linux gives its first PID namespace a fixed number.
 bool shared_memory_is_the_machines() {
@@ -66,8 +62,10 @@ void remove_abandoned_tables() {
     const Descriptor file(opened);
     HoldTable::Header header{};
     if (pread(opened, &header, sizeof(header), 0) > 0 && header.magic != 0 &&
-        header.fenced_at < clock_now() - kAbandonedAfter && flock(opened, LOCK_EX | LOCK_NB) == 0)
+        header.fenced_at < clock_now() - kAbandonedAfter && flock(opened, LOCK_EX | LOCK_NB) == 0) {
+      fs::remove_all(folder_of_copies(entry), ignored);
       fs::remove(entry, ignored);
+    }
   }
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import struct
@@ -157,6 +158,7 @@ class Fabric:
         for table in self.folder.glob("*-state/table"):
             if table.is_symlink():  # Its agent has moved it to /dev/shm.
                 table.readlink().unlink(missing_ok=True)
+                shutil.rmtree(f"{table.readlink()}.files", ignore_errors=True)
 
     def run(self, *words, status=0):
         return flowfabric(*words, "--config", self.file("west-forwarder"), status=status)

@@ -62,6 +62,7 @@ void PodClaims::follow_cordon() {
 }
 
 void PodClaims::reconcile(const ObjectWatch::Objects& pods, const HeldClaims& claims) {
+  vanished_.review(pods, claims, HeldClaim::Clock::now());
   LiveClaims live;
   std::set<Name> unwanted;
   for (const auto& [port, held] : claims) {
@@ -115,7 +116,8 @@ std::vector<ApiWrite> PodClaims::serve_pod(const nlohmann::json& pod, const Live
     unwanted.erase(name);
     const auto held = live.find(name);
     // Its container may have gone, and its IP address be the next pod's.
-    if (held == live.end() && pod.at("metadata").contains("deletionTimestamp")) continue;
+    if (held == live.end() && (pod.at("metadata").contains("deletionTimestamp") || vanished_.has(uid)))
+      continue;
     held != live.end() && held->second.is_at_gate && held->second.targets == port.targets
         ? ports.push_back(held->second.port)
         : ask("/claim", name, port.targets);

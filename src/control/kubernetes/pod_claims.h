@@ -6,6 +6,7 @@
 #include <future>
 
 #include "control/claim_book.h"
+#include "control/kubernetes/vanished_pods.h"
 #include "control/kubernetes/writer.h"
 
 namespace ff::kubernetes {
@@ -49,6 +50,7 @@ class PodClaims {
   ObjectWatch pods_{api_, "/api/v1/pods?fieldSelector=spec.nodeName%3D" + api_.node()};
   ObjectWatch node_{api_, "/api/v1/nodes?fieldSelector=metadata.name%3D" + api_.node()};
   Writer writer_{api_};
+  VanishedPods vanished_;
   std::map<Name, std::future<AdminResponse>> asked_;
   std::map<std::string, std::string> refusals_;  // The book's last, by pod.
   std::jthread worker_;
