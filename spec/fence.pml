@@ -11,9 +11,18 @@
 #define LEASE_FROM_ANSWER 5
 #define NO_WAIT 6
 #define LEASE_ADMITS 7
+#define OWN_SITE_VOUCHES 8
+#define SPARES_DARK_SITES 9
 #ifndef MUTANT
 #define MUTANT 0
 #endif
+
+/* Ways to keep a lone site's hosts running: see journal/fence-without-a-clock.md. */
+#ifndef ONLY_ON_PROOF
+#define ONLY_ON_PROOF 0
+#endif
+#define SPARES (ONLY_ON_PROOF || MUTANT == SPARES_DARK_SITES)
+#define VOUCHES (SPARES || MUTANT == OWN_SITE_VOUCHES)
 
 #define ADMITS 1
 #define FENCE_AFTER 4
@@ -35,6 +44,7 @@ bool asks, granted, gives_up;
 /* The steward. */
 byte known, first, decided, silence, dismissal;
 bool counts, retires;
+bool is_dark; /* The host's site is, to the steward. */
 
 active proctype world() {
 end:
@@ -62,9 +72,12 @@ end:
   :: d_step { fence > 0; gives_up = true }
   :: d_step { gives_up && record == registered && held(turns); turns++; gives_up = false }
 
+  :: d_step { VOUCHES && !is_dark; is_dark = true; counts = counts && !SPARES }
+  :: d_step { is_dark && fence > 0 && fence < LEASE; fence = LEASE }
+
   :: d_step { known < turns; known++ }
   /* An absence cannot begin while the host is being touched. */
-  :: d_step { !counts && touch == 0; counts = true; first = known; silence = RETIRE_AFTER }
+  :: d_step { !counts && touch == 0 && !(SPARES && is_dark); counts = true; first = known; silence = RETIRE_AFTER }
   :: d_step { counts && silence == 0; retires = true; decided = (MUTANT == COUNT_AT_DECISION -> known : first) }
   :: d_step {
        retires && record == registered;
@@ -72,7 +85,7 @@ end:
        record = ((MUTANT == HELD_IS_PROOF || !held(turns)) && (MUTANT == NO_COUNT || turns == decided) -> stopped : may_run)
      }
   :: d_step { record == registered; record = may_run; dismissal = RETIRE_AFTER }
-  :: d_step { record == may_run && (dismissal == 0 || MUTANT == NO_WAIT); record = stopped }
+  :: d_step { record == may_run && (dismissal == 0 || MUTANT == NO_WAIT) && !(ONLY_ON_PROOF && is_dark); record = stopped }
 
   :: assert(record != stopped || fence == 0)
   /* A rebuild counts on a gate's admitting nothing long after the last touch. */
