@@ -29,11 +29,13 @@ void Exits::read_on() {
   for (int parts = 0; parts < kLeastParts || clock_now() < end; ++parts) {
     if (!list_.read_on(std::bind_front(&Exits::note, this))) continue;
     last_lap_ = std::exchange(this_lap_, {});
+    last_holes_ = std::exchange(these_holes_, {});
     return;
   }
 }
 
 void Exits::note(const RouteEntry& route) {
+  if (route.hops.empty() && route.to.bits != 0) note_hole(route.to);
   const bool is_network = route.to.bits < Prefix::host(route.to.address).bits;
   for (const NextHop& hop : route.hops) {
     if (!hop.gateway && !route.was_added) continue;
@@ -41,6 +43,12 @@ void Exits::note(const RouteEntry& route) {
     Reach& reach = this_lap_[hop.device];
     reach = std::max(reach, hop.gateway || is_network ? kToANetwork : single);
   }
+}
+
+void Exits::note_hole(const Prefix& hole) {
+  constexpr size_t kMostHoles = 256;
+  if (these_holes_.size() == kMostHoles) these_holes_ = {Prefix::everything(hole.address.is_v4())};
+  if (these_holes_.empty() || these_holes_.front().bits != 0) these_holes_.push_back(hole);
 }
 
 std::set<unsigned> Exits::devices(Reach least) const {

@@ -17,14 +17,19 @@ class Exits {
   // One call reads all the routes of a host that has up to about ten thousand.
   void read_on();
   std::set<unsigned> devices(Reach least) const;
+  // The networks that some route drops, or all of them if those are many.
+  const std::vector<Prefix>& holes() const { return last_holes_; }
 
  private:
   void note(const RouteEntry& route);
+  void note_hole(const Prefix& hole);
 
   RouteList list_;
   bool has_begun_ = false;
   std::map<unsigned, Reach> last_lap_;
   std::map<unsigned, Reach> this_lap_;
+  std::vector<Prefix> last_holes_;
+  std::vector<Prefix> these_holes_;
 };
 
 }  // namespace ff

@@ -24,6 +24,17 @@ uint32_t widest_usual_mtu(const WayOut& v4, const WayOut& v6, const std::map<uns
   return widest != 0 ? widest : TunDevice::kUsualMtu;
 }
 
+absl::flat_hash_set<IpAddress> take_narrow_paths(const BpfObject& programs) {
+  const auto queue = programs.map<uint32_t, IpAddress>("narrow_paths_map");
+  absl::flat_hash_set<IpAddress> paths;
+  for (uint32_t count = 0; count < bpf::kMostNewNarrowPaths; ++count) {
+    const std::optional<IpAddress> path = queue.pop();
+    if (!path) break;
+    paths.insert(*path);
+  }
+  return paths;
+}
+
 }  // namespace
 
 HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
@@ -121,6 +132,7 @@ std::string HostHooks::restore_targets(const std::map<unsigned, Device>& devices
   servers_.look(devices);
   unreached_.look(devices);
   for (const bool v4 : {true, false}) source_rules_.restore(v4);
+  source_rules_.follow_mtus(take_narrow_paths(programs_));
   const uint32_t marks = forwards(true) || forwards(false) ? netlink_.routed_marks() : 0;
   store_once(state_.routed_marks, marks);
   try {

@@ -27,17 +27,28 @@ class PlayerRoutes {
     (v4 ? silent_v4_ : silent_v6_) = std::move(silent);
     (v4 ? v4_ : v6_) = routing;
   }
+  // Whatever the routing, the kernel is asked about the players in these networks.
+  void set_holes(bool v4, const std::vector<Prefix>& holes) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(holes_, [&](const auto& hole) { return hole.first.is_v4() == v4; });
+    for (const Prefix& hole : holes) {
+      if (hole.address.is_v4() == v4) holes_.emplace_back(hole.address, hole.last());
+    }
+    has_holes_ = !holes_.empty();
+  }
 
   // This one goes the other way.
   void set_replies_seem_lost(bool seem_lost) { seem_lost_.store(seem_lost, std::memory_order_relaxed); }
   bool replies_seem_lost() const { return seem_lost_; }
 
-  bool is_by_player() const { return v4_ == Routing::kByPlayer || v6_ == Routing::kByPlayer; }
+  bool is_by_player() const { return has_holes_ || v4_ == Routing::kByPlayer || v6_ == Routing::kByPlayer; }
 
   bool reaches(const IpAddress& player) {
     const Routing routing = player.is_v4() ? v4_ : v6_;
-    if (routing != Routing::kByPlayer) return routing == Routing::kDefault;
+    if (routing == Routing::kNone) return false;
+    if (routing == Routing::kDefault && !has_holes_) return true;
     const std::scoped_lock lock(mutex_);
+    if (routing == Routing::kDefault && !is_in_a_hole(player)) return true;
     const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
     const std::optional<FoundRoute> route =
         source != anycast_.end() ? netlink_.find_route(player, *source) : std::nullopt;
@@ -52,11 +63,20 @@ class PlayerRoutes {
   }
 
  private:
+  bool is_in_a_hole(const IpAddress& player) const {
+    return std::ranges::any_of(holes_, [&](const auto& hole) {
+      return hole.first.is_v4() == player.is_v4() && hole.first.bytes <= player.bytes &&
+             player.bytes <= hole.second.bytes;
+    });
+  }
+
   std::vector<IpAddress> anycast_;
   Netlink netlink_;
   std::mutex mutex_;
   std::vector<NextHop> silent_v4_;
   std::vector<NextHop> silent_v6_;
+  std::vector<std::pair<IpAddress, IpAddress>> holes_;  // The first and last address of each.
+  std::atomic<bool> has_holes_ = false;
   std::atomic<bool> seem_lost_ = false;
   std::atomic<Routing> v4_ = Routing::kDefault;
   std::atomic<Routing> v6_ = Routing::kDefault;

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "host/usual_route.h"
+#include "io/clock.h"
 #include "kernel/host_maps.h"
 
 namespace ff {
@@ -112,20 +113,62 @@ void SourceRules::restore(bool v4) {
     const std::optional<IpAddress> source = source_for(services_[number], v4);
     if (!source) continue;
     const uint32_t table = kFirstSourceTable + number;
-    if (!netlink_.copy_route(route, table, *source, bpf::kRuleTtl, has_changed))
-      netlink_.empty_table(v4, table);
+    if (!netlink_.copy_route(route, {Prefix::everything(v4), table, *source, bpf::kRuleTtl}, has_changed))
+      netlink_.remove_copy(Prefix::everything(v4), table);
     for (const PortRange ports : ports_to_cover(services_[number]))
       netlink_.add_rule({kSourcePriority, sourceless(v4), table, ports});
   }
   copied_[v4] = route;
+  if (has_changed) mtus_due_ = {};
+}
+
+// Each source may have another of several next hops.
+uint32_t SourceRules::learnt_mtu(const IpAddress& to) {
+  const std::vector<IpAddress> anycast = given(true);
+  std::vector<std::optional<IpAddress>> senders(anycast.begin(), anycast.end());
+  senders.emplace_back();
+  for (const std::optional<IpAddress>& from : senders) {
+    const std::optional<FoundRoute> route = netlink_.find_route(to, from);
+    if (route && (route->learnt_mtu != 0 || route->hops.size() == 1)) return route->learnt_mtu;
+  }
+  return 0;
+}
+
+void SourceRules::follow_mtus(absl::flat_hash_set<IpAddress> paths) {
+  constexpr Duration kBetweenReviews = 10s;  // Linux forgets after ten minutes.
+  std::map<uint32_t, IpAddress> tables;
+  for (uint32_t number = 0; number < services_.size(); ++number) {
+    if (const std::optional<IpAddress> source = source_for(services_[number], true))
+      tables[kFirstSourceTable + number] = *source;
+  }
+  absl::flat_hash_set<IpAddress> copied;
+  if (clock_now() >= mtus_due_) {
+    for (const auto& [table, source] : tables)
+      std::ranges::copy(Netlink::list_addresses_in(table), std::inserter(copied, copied.end()));
+    mtus_due_ = clock_now() + kBetweenReviews;
+  }
+  paths.insert(copied.begin(), copied.end());
+  for (const IpAddress& address : paths) {
+    const Prefix to = Prefix::host(address);
+    const uint32_t mtu = learnt_mtu(address);
+    if (mtu == 0 && !copied.contains(address)) continue;
+    for (const auto& [table, source] : tables) {
+      if (mtu == 0 || !netlink_.copy_route(copied_[true], {to, table, source, bpf::kRuleTtl, mtu}, true))
+        netlink_.remove_copy(to, table);
+    }
+  }
 }
 
 void SourceRules::remove() {
   Netlink netlink;
   for (const bool v4 : {true, false}) {
     netlink.remove_rules(v4);
-    for (uint32_t number = 0; number < kMaxServices; ++number)
-      netlink.empty_table(v4, kFirstSourceTable + number);
+    for (uint32_t table = kFirstSourceTable; table < kFirstSourceTable + kMaxServices; ++table) {
+      netlink.remove_copy(Prefix::everything(v4), table);
+      if (!v4) continue;
+      for (const IpAddress& to : Netlink::list_addresses_in(table))
+        netlink.remove_copy(Prefix::host(to), table);
+    }
   }
 }
 

@@ -6,7 +6,11 @@
 //   32765: from 0.0.0.0 iif lo ipproto udp sport 7000-7099 lookup 7200
 //
 // The programs in the kernel correct the source of whatever these rules do not cover, or cover wrongly.
+//
+// Linux notes an IPv4 path's MTU only at the original route. So each such address gets a copy of its own.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include "host/former_sources.h"
 #include "io/netlink.h"
@@ -23,6 +27,8 @@ class SourceRules {
   void set_services(const std::vector<Service>& services);
   // Puts right whatever is missing.
   void restore(bool v4);
+  // An error may have taught Linux the MTU of the paths to these addresses.
+  void follow_mtus(absl::flat_hash_set<IpAddress> paths);
   // Those that the rules give to sockets, and then those that sockets may still have from earlier rules.
   std::vector<IpAddress> sources(bool v4) const;
   // Before each use of that list.
@@ -32,12 +38,14 @@ class SourceRules {
 
  private:
   std::vector<IpAddress> given(bool v4) const;
+  uint32_t learnt_mtu(const IpAddress& to);
 
   std::vector<Service> services_;
   bool may_have_others_;
   FormerSources former_;
   Netlink netlink_;
   std::map<bool, std::vector<uint8_t>> copied_;  // By whether it is IPv4's.
+  Time mtus_due_{};
 };
 
 }  // namespace ff

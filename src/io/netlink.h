@@ -49,6 +49,15 @@ struct FoundRoute : RouteEntry {
   NextHop taken;                 // By a packet with no ports.
   IpAddress source;              // For sockets that have not chosen one.
   std::vector<uint8_t> message;  // The entry as the kernel has described it.
+  uint32_t learnt_mtu = 0;       // Of the path, if an error has taught it lately.
+};
+
+struct RouteCopy {
+  Prefix to;
+  uint32_t table = 0;
+  IpAddress source;
+  uint32_t ttl = 0;
+  uint32_t mtu = 0;  // Or the original's.
 };
 
 // A policy rule for the UDP datagrams of the host's own sockets.
@@ -118,11 +127,12 @@ class Netlink {
   void remove_rule(const UdpRule& rule);
   // Only the policy rules that this program has made.
   void remove_rules(bool v4);
-  // Makes a FoundRoute's `message` the default route of `table`, with that source and TTL. False if it is
-  // empty, or the kernel refuses it.
-  bool copy_route(Bytes message, uint32_t table, const IpAddress& source, uint32_t ttl, bool replaces);
-  // Of such a route.
-  void empty_table(bool v4, uint32_t table);
+  // Adds a route with the next hops of a FoundRoute's `message`. False if that is empty, or the kernel
+  // refuses.
+  bool copy_route(Bytes message, const RouteCopy& copy, bool replaces);
+  void remove_copy(const Prefix& to, uint32_t table);
+  // The single addresses that an IPv4 table has routes for.
+  static std::vector<IpAddress> list_addresses_in(uint32_t table);
 
  private:
   friend class RouteList;
@@ -139,7 +149,8 @@ class Netlink {
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
 };
 
-// The unicast routes of one family, in all tables. A host may have a million, so they are read in parts.
+// The unicast routes of one family in all tables, and with no hops those that drop packets. A host may have a
+// million, so they are read in parts.
 class RouteList {
  public:
   explicit RouteList(bool v4) : v4_(v4) {}

@@ -151,6 +151,9 @@ constexpr uint32_t kUntrackedMark = 0x7000'0001;
 // The priority of a reply's copy: see shown_replies.h.
 constexpr uint32_t kShownPriority = 0x7000'0002;
 
+// The type and code of an ICMP error for a packet that must not be split.
+constexpr uint16_t kTooBig = 0x0304;
+
 // A flow's packets in a row that the host has dropped.
 struct Drops {
   uint32_t first_at_ms = 0;
@@ -168,6 +171,7 @@ struct DropReasons {
 };
 
 constexpr uint32_t kMostDroppedFlows = 1 << 13;
+constexpr uint32_t kMostNewNarrowPaths = 1 << 10;
 constexpr uint32_t kMostTargets = 1 << 18;
 
 // Each packet renews its flow's entries, so a host with more flows loses only those at rest. The agent then

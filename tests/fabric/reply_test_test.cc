@@ -16,6 +16,7 @@ struct Outgoing {
   uint32_t from = 0;
   uint32_t to = 0;  // A forwarder, or 0 for a player.
   bool is_from_anycast = false;
+  uint16_t port = 0;
 };
 
 class ReplyTestTest : public testing::Test {
@@ -24,8 +25,8 @@ class ReplyTestTest : public testing::Test {
     fabric_.way_out = [this](uint32_t from, Bytes bytes) {
       const Packet packet = parse_packet(bytes, Direction::kToClient);
       const uint32_t to = ReplyProbe::read(packet.payload) ? packet.flow.client.port : 0;
-      const Outgoing way{from, to,
-                         is_service_address(fabric_.settings.services, packet.flow.service.address)};
+      const Outgoing way{from, to, is_service_address(fabric_.settings.services, packet.flow.service.address),
+                         packet.flow.service.port};
       if (drops_(way)) return;
       if (to == 0) return void(fabric_.to_players.emplace_back(bytes.begin(), bytes.end()));
       ++probes_;
@@ -204,6 +205,26 @@ TEST_F(ReplyTestTest, OnlyPlayersWhoseRepliesMustBeLostAreEnded) {
   fabric_.run_for(1500ms);
   EXPECT_TRUE(was_ended(old_udp));
   EXPECT_TRUE(was_ended(quiet_tcp));
+}
+
+TEST_F(ReplyTestTest, APlayerWhoComesAsACheckBeginsIsRefusedInTime) {
+  for (const size_t before = probes_; probes_ == before;) fabric_.run_for(10ms);
+  drops_ = checks_the_host;
+  const Time deadline = fabric_.now + 1900ms;
+  const Flow flow = open(1000, Protocol::kUdp);
+  fabric_.run_for(deadline - fabric_.now);
+  EXPECT_TRUE(was_ended(flow));
+}
+
+TEST_F(ReplyTestTest, AnotherServicesFilterLeavesThisOneOpen) {
+  fabric_.agent(kTested)->set_backends({{}, {.service = 1}});
+  drops_ = [](const Outgoing& way) { return checks_the_host(way) && way.port >= 200; };
+  ASSERT_TRUE(faults_within(3s));
+  fabric_.run_for(1s);
+  const Flow flow = open(1000, Protocol::kUdp);
+  fabric_.run_for(3s);
+  EXPECT_TRUE(has_fault());
+  EXPECT_FALSE(was_ended(flow));
 }
 
 }  // namespace

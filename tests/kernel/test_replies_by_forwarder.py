@@ -4,6 +4,7 @@ import os
 import socket
 import struct
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM
@@ -20,6 +21,7 @@ from harness import (
 )
 from one_host import (
     HOST,
+    add_setting,
     assert_refused,
     both_ends,
     exchange,
@@ -184,11 +186,15 @@ def test_replies_go_sealed_while_the_network_drops_tunnels(lab: Lab) -> None:
         wait_for_kernels(lab, lambda: play(sockets), replies=40)
 
 
-def test_a_host_whose_exits_are_behind_the_check_too_refuses_its_players(lab: Lab) -> None:
-    with at_switch(lab, ["forwarder 1 0"], no_anycast_source(lab), name="exit"):
-        wait_until(lambda: "servers.exit_sites" in fault(lab), "the host has a fault")
-        assert_refused(lab)
-    wait_until(lambda: fault(lab) == "", "the fault ends")
+def test_a_host_whose_exits_are_behind_the_check_too_refuses_its_players(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path) as lab:
+        site = tomllib.loads(Path(lab.backend(1, 0)["config"]).read_text())["node"]["site"]
+        add_setting(lab, f'replies = "forwarder"\nexit_sites = ["{site}"]')
+        restart_agent(lab)
+        with at_switch(lab, [HOST, "forwarder 1 0"], no_anycast_source(lab)):
+            wait_until(lambda: "servers.exit_sites" in fault(lab), "the host has a fault")
+            assert_refused(lab)
+        wait_until(lambda: fault(lab) == "", "the fault ends")
 
 
 def test_players_go_on_when_the_exit_dies_and_return_to_its_successor(lab: Lab) -> None:

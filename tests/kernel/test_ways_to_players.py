@@ -1,22 +1,31 @@
 """Networks that lose only some of a game's packets: the long ones, or those of one address or one exit."""
 
 import contextlib
+import errno
 import functools
 import itertools
-import time
 from collections.abc import Iterator
 from pathlib import Path
-from socket import AF_INET, AF_PACKET, SOCK_DGRAM, htons, inet_aton, socket
+from socket import AF_INET, IPPROTO_IP, SOCK_DGRAM, socket
 
 import pytest
 from harms import EndedError, nobody_ended
 from harness import ECHO_PORT, SMALLEST_TOPOLOGY, Lab, let_nodes_look, wait_until
-from one_host import HOST, SilenceError, exchange, fault, one_host_lab, served_or_refused, shell
+from one_host import (
+    HOST,
+    SilenceError,
+    assert_served,
+    exchange,
+    fault,
+    kernel_packets,
+    one_host_lab,
+    restart_agent,
+    shell,
+)
 from running_clock import Stopwatch, rest
 from source_checks import at_switch, no_anycast_source
 from test_services import apply, service
 
-ETH_P_ALL = 3
 OWN_PORT = 7521
 
 
@@ -32,16 +41,6 @@ def player_at(lab: Lab, address: str) -> socket:
     player.connect((lab.vips[AF_INET], ECHO_PORT))
     player.settimeout(2)
     return player
-
-
-def wait_for_probe(lab: Lab) -> None:
-    """With no player, the host sends nothing else from the anycast address."""
-    with lab.open(AF_PACKET, SOCK_DGRAM, htons(ETH_P_ALL), place=HOST) as capture:
-        while (
-            capture.recv(99)[12:18]
-            != inet_aton(lab.vips[AF_INET]) + inet_aton(lab.backend(1, 0)["address"])[:2]
-        ):
-            pass
 
 
 def demand_a_long_reply(lab: Lab, place: str, size: int) -> None:
@@ -64,59 +63,90 @@ def demand_a_long_reply(lab: Lab, place: str, size: int) -> None:
         raise SilenceError
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/udp-path-mtu.toml")
-def test_known_issue_a_wildcard_udp_server_learns_a_narrow_paths_mtu(lab: Lab) -> None:
+def test_a_wildcard_udp_server_learns_a_narrow_paths_mtu(lab: Lab) -> None:
     with lab.connect(AF_INET, SOCK_DGRAM) as player:
         route = shell(lab, "router", f"ip route get {player.getsockname()[0]}").split(" src ")[0]
     shell(lab, "router", f"ip route add {route} mtu lock 1400")
     demand_a_long_reply(lab, HOST, 1420)
+    assert "mtu 1400" in shell(lab, HOST, "ip route show table 7200")
+    restart_agent(lab, "ip route flush cache")
+    wait_until(lambda: "mtu" not in shell(lab, HOST, "ip route show table 7200"), "it forgets as Linux does")
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
-def test_known_issue_a_player_in_a_hosts_blackhole_is_answered(lab: Lab) -> None:
+def test_so_does_one_that_forbids_fragments_and_is_asked_at_the_hosts_own_address(lab: Lab) -> None:
+    ip_mtu_discover, ip_pmtudisc_do = 10, 2
+
+    def is_told() -> bool:
+        player.sendto(b"more", (lab.backend(1, 0)["address"], 7522))
+        address = server.recvfrom(9)[1]
+        try:
+            server.sendto(bytes(1420), address)
+        except OSError as error:
+            return error.errno == errno.EMSGSIZE
+        return False
+
+    shell(lab, "backend 2 0", "ip address add 198.19.7.2/32 dev lo")
+    shell(lab, "router", f"ip route add 198.19.7.2 via {lab.backend(2, 0)['address']} mtu lock 1400")
+    with (
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        lab.open(AF_INET, SOCK_DGRAM, place="backend 2 0") as player,
+    ):
+        server.setsockopt(IPPROTO_IP, ip_mtu_discover, ip_pmtudisc_do)
+        server.bind(("", 7522))
+        player.bind(("198.19.7.2", 0))
+        wait_until(is_told, "its datagram is too long", patience_s=3)
+
+
+def test_a_player_in_a_hosts_blackhole_is_answered(lab: Lab) -> None:
     shell(lab, HOST, "ip route add blackhole 203.0.113.128/25")
     let_nodes_look()
-    with lab.open(AF_INET) as player, served_or_refused():
+    with lab.open(AF_INET) as player, pytest.raises(ConnectionRefusedError):
         player.bind(("203.0.113.130", 0))
         player.settimeout(2)
         player.connect((lab.vips[AF_INET], ECHO_PORT))
 
 
-@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues/one-filtered-address.toml")
-def test_known_issue_a_filtered_address_leaves_the_hosts_other_addresses_open(lab: Lab) -> None:
+@contextlib.contextmanager
+def filtered_address(lab: Lab) -> Iterator[str]:
+    """The game has one more, and the host has found that it may not send from that."""
     new = "192.0.2.99"
+    shell(lab, "router", f"ip route replace {new} via {lab.info['forwarders'][0]['address']} metric 1")
     with at_switch(lab, [HOST], f"ip saddr {new} drop"):
         apply(lab, service("game", [*lab.vips.values(), new], ECHO_PORT))
-        stopwatch = Stopwatch()
-        while stopwatch.running_s < 15:
-            with nobody_ended(), lab.connect(AF_INET, SOCK_DGRAM) as player:
-                exchange(player)
-            rest(0.1)
+        wait_until(lambda: new in (fault(lab) or ""), "the host reports it")
+        let_nodes_look()
+        yield new
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/new-source-check.toml")
-def test_known_issue_a_player_who_comes_as_a_source_check_begins_is_answered_in_time(lab: Lab) -> None:
-    """Its next probe is a second away. It then takes a second to be sure, and waits for another."""
-    with player_at(lab, "203.0.113.7") as player:
-        wait_for_probe(lab)
-        began_at = time.monotonic()  # The host's timers go on while the running clock stands still.
-        with at_switch(lab, [HOST], no_anycast_source(lab)):
-            with served_or_refused():
-                exchange(player)
-            if time.monotonic() - began_at > 2:
-                raise SilenceError
+def test_a_filtered_address_leaves_the_hosts_other_addresses_open(lab: Lab) -> None:
+    with filtered_address(lab) as new:
+        before = kernel_packets(lab)[1]
+        assert_served(lab)
+        assert kernel_packets(lab)[1] > before
+        with lab.open(AF_INET, place="router") as player, pytest.raises(ConnectionRefusedError):
+            player.connect((new, ECHO_PORT))
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/some-exits-filtered.toml")
-def test_known_issue_nobody_hangs_if_one_of_two_exits_is_behind_a_source_check(tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues/one-filtered-address.toml")
+def test_known_issue_the_players_of_a_filtered_address_go_to_another_host(lab: Lab) -> None:
+    lab.do("backend_add", site=1, count=1)
+    wait_until(lambda: lab.forwarder_statuses(0)[0]["hosts_accepting"] == 2, "another host")
+    lab.serve_echo([(1, 1)])
+    with filtered_address(lab) as new:
+        for _ in range(40):
+            with nobody_ended(), lab.open(AF_INET, place="router") as player:
+                player.connect((new, ECHO_PORT))
+
+
+def test_all_are_served_if_one_of_two_exits_is_behind_a_source_check(tmp_path: Path) -> None:
     topology = SMALLEST_TOPOLOGY.replace("forwarders_per_site = 1", "forwarders_per_site = 2")
     with one_host_lab(tmp_path, topology + 'replies = "forwarder"') as lab:
-        for exit_number in range(2):  # The host does notice if it is the one that all of its probes take.
+        for exit_number in range(2):
             wait_until(lambda: fault(lab) == "", "the host is in order")
             with at_switch(lab, [f"forwarder 1 {exit_number}"], no_anycast_source(lab)):
                 rest(3.5)
                 for number in range(100, 116):
-                    with player_at(lab, f"203.0.113.{number}") as player, served_or_refused():
+                    with player_at(lab, f"203.0.113.{number}") as player:
                         exchange(player)
 
 

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 #include "tests/sim/unanswered.h"
 
@@ -155,7 +154,7 @@ TEST_P(AnExit, ThatIsTheLastMayRestartWithoutEtcd) {
 }
 
 // Its queue grows slowly, so that its answers never pause.
-TEST(KnownIssueHangs, AHostLeavesAnExitThatIsSecondsBehind) {
+TEST(ALaggingExit, IsLeft) {
   Clouded stage(1, SiteSet::all());
   stage.world.findings.collect();
   Network& network = stage.world.network;
@@ -164,8 +163,7 @@ TEST(KnownIssueHangs, AHostLeavesAnExitThatIsSecondsBehind) {
     return to == exit ? (stage.world.now() - began) / 2 : Duration{};
   };
   stage.run_for(6s);
-  const ptrdiff_t hanging = unanswered(stage);
-  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(unanswered(stage), 0) << round;
 }
 
 TEST(APausedExit, SendsNoReplyThatHasWaitedLong) {

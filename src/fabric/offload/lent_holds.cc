@@ -100,7 +100,9 @@ void LentHolds::adopt(Hold& hold, LentHold& lent) const {
 }
 
 void LentHolds::lend_or_take_back(Hold& hold) const {
-  if (!is_merely_open(hold) || is_wanted_(hold.id) || node_.rules.blocks(hold.flow)) return take_back(hold);
+  if (!is_merely_open(hold) || is_wanted_(hold.id) || withholds_address_of(hold) ||
+      node_.rules.blocks(hold.flow))
+    return take_back(hold);
   SlotKey key = SlotKey::of(hold.flow);
   const uint64_t token = node_.transport.tokens().make(hold.flow, hold.via, node_.self.id, hold.id);
   const uint8_t takes_replies = hold.attempt == Hold::Attempt::kNone ? 1 : 0;

@@ -51,6 +51,10 @@ class LentHolds {
   }
 
   void withhold_if(std::function<bool(HoldId)> is_wanted) { is_wanted_ = std::move(is_wanted); }
+  void withhold_addresses(std::vector<IpAddress> anycast) { withheld_ = std::move(anycast); }
+  bool withholds_address_of(const Hold& hold) const {
+    return std::ranges::count(withheld_, hold.flow.service.address) > 0;
+  }
 
   // With this, a hold that finds no free slot may take that of an idle one.
   void find_holds_with(std::function<Hold*(const Flow&)> find) { find_hold_ = std::move(find); }
@@ -79,6 +83,7 @@ class LentHolds {
   std::span<HeardPorts> heard_;
   std::vector<HeardPorts> own_heard_;
   std::function<bool(HoldId)> is_wanted_ = [](HoldId /*id*/) { return false; };
+  std::vector<IpAddress> withheld_;
   std::function<Hold*(const Flow&)> find_hold_ = [](const Flow& /*flow*/) { return nullptr; };
   std::optional<uint32_t> lists_;  // The node's services when their ids were shared.
   Time count_at_{};

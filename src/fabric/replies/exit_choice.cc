@@ -14,7 +14,7 @@ bool ExitChoice::answers(const Candidate& candidate) const {
 }
 
 bool ExitChoice::is_promising(const Candidate& candidate) const {
-  if (candidate.pass != 0) return answers(candidate) && candidate.is_fit;
+  if (candidate.pass != 0) return answers(candidate) && candidate.is_fit && candidate.failures == 0;
   return node_.clocks.awake() - candidate.first_asked_at < kFailureKnownWithin;
 }
 
@@ -34,6 +34,10 @@ bool ExitChoice::on_pass(NodeId from, const msg::Pass& pass) {
     found->pass_came_at = reviewed_at_;  // It may have waited through our own pause.
   }
   return is_news;
+}
+
+void ExitChoice::avoid(const std::vector<NodeId>& failed) {
+  for (Candidate& one : candidates_) one.failures = static_cast<uint32_t>(std::ranges::count(failed, one.id));
 }
 
 // Each host has its own order within a site, which a forwarder's coming or going does not upset.
@@ -91,7 +95,9 @@ void ExitChoice::list_candidates() {
 }
 
 std::vector<NodeId> ExitChoice::best_candidates() const {
-  const auto flaws = [&](const Candidate& one) { return std::pair(!answers(one), !one.is_fit); };
+  const auto flaws = [&](const Candidate& one) {
+    return std::tuple(!answers(one), one.failures, !one.is_fit);
+  };
   const Candidate& first = *std::ranges::min_element(candidates_, {}, flaws);
   std::vector<NodeId> best;
   for (const Candidate& one : candidates_) {

@@ -20,6 +20,7 @@ class ExitChoice {
     NodeId id = NodeId::kNone;
     SiteId site = 0;
     bool is_fit = true;
+    uint32_t failures = 0;  // For so many addresses, what it sends does not get out.
     uint32_t pass = 0;
     Time first_asked_at{};
     Time heard_at{};
@@ -31,6 +32,8 @@ class ExitChoice {
 
   // Returns whether a review should not wait for the next beat.
   bool on_pass(NodeId from, const msg::Pass& pass);
+  // Each is named once for each address that fails there.
+  void avoid(const std::vector<NodeId>& failed);
   void review();
 
   std::span<const Candidate> candidates() const { return candidates_; }

@@ -10,7 +10,7 @@ struct GetPass {    // A host asks this of its exits at every beat. An empty tun
 };
 struct Pass {
   uint32_t pass;
-  bool is_fit;  // The forwarder neither drains nor has a fault.
+  bool is_fit;  // The forwarder neither drains nor has a fault, and reads this host's replies in time.
   bool answers_tunnel;
 };
 struct Reply {

@@ -25,13 +25,19 @@ void ReplyRelay::on_get_pass(Peer& host, const msg::GetPass& question) {
 
 void ReplyRelay::give_pass(Peer& host, bool answers_tunnel) {
   Lanes::talk_directly_to(host);
-  node_.transport.send(host, msg::Pass{ExitPass::at(node_.now()), is_fit_, answers_tunnel});
+  if (const auto late = late_at_.find(host.info.id);
+      late != late_at_.end() && node_.now() - late->second > kOutageAllowed)
+    late_at_.erase(late);
+  node_.transport.send(host, msg::Pass{ExitPass::at(node_.now()), is_fit_ && !late_at_.contains(host.info.id),
+                                       answers_tunnel});
 }
 
-void ReplyRelay::on_reply(const msg::Reply& reply) {
-  if (reply.pass != 0 && !ExitPass::is_valid(reply.pass, SlotTime::of(node_.now())))
-    return node_.counters.add(Counter::kDropTooOld);
-  send_on(parse_packet(reply.packet, Direction::kToClient));
+void ReplyRelay::on_reply(NodeId host, const msg::Reply& reply) {
+  const bool is_late = reply.pass != 0 && !ExitPass::is_valid(reply.pass, SlotTime::of(node_.now()));
+  if (is_late) late_at_[host] = node_.now();
+  if (reply.packet.empty()) return;
+  is_late ? node_.counters.add(Counter::kDropTooOld)
+          : send_on(parse_packet(reply.packet, Direction::kToClient));
 }
 
 // It may have been sent by anybody who has seen the flow's tunnels, so it does not show that the host lives.

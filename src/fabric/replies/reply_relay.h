@@ -1,4 +1,4 @@
-// A forwarder's work as an exit: it sends a host's replies on to their players. It keeps no state, so any
+// A forwarder's work as an exit: it sends a host's replies on to their players. It keeps no flows, so any
 // forwarder can take over from any other at any moment.
 #pragma once
 
@@ -14,7 +14,7 @@ class ReplyRelay {
   void set_fit(bool is_fit) { is_fit_ = is_fit; }
 
   void on_get_pass(Peer& host, const msg::GetPass& question);
-  void on_reply(const msg::Reply& reply);
+  void on_reply(NodeId host, const msg::Reply& reply);
   // For one that the kernel has not taken.
   void on_tunnel(Bytes datagram);
 
@@ -30,6 +30,7 @@ class ReplyRelay {
   Node& node_;
   bool is_fit_ = true;
   bool wants_kernel_ = false;
+  absl::flat_hash_map<NodeId, Time> late_at_;  // When each host's last reply that was too old has come.
   std::vector<uint8_t> room_;
 };
 

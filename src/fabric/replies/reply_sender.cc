@@ -104,12 +104,21 @@ void ReplySender::review() {
   if (memory_ != nullptr) publish();
 }
 
+std::vector<NodeId> ReplySender::exits() const {
+  std::vector<NodeId> ids;
+  for (const ExitChoice::Candidate& candidate : choice_.candidates()) ids.push_back(candidate.id);
+  return ids;
+}
+
 void ReplySender::ask_for_passes() {
   const std::span<const ExitChoice::Candidate> candidates = choice_.candidates();
   for (size_t place = 0; place < candidates.size(); ++place) {
     Peer* peer = node_.peers.find(candidates[place].id);
     if (peer == nullptr) continue;
     Lanes::talk_directly_to(*peer);
+    // One that has been left for being behind tells by this whether it still is.
+    if (!candidates[place].is_fit && !peer->draining() && fresh_pass(candidates[place]) != 0)
+      node_.transport.send(*peer, msg::Reply{candidates[place].pass, {}});
     node_.transport.send(*peer, msg::GetPass{memory_ != nullptr});
     if (memory_ == nullptr || fresh_pass(candidates[place]) == 0 || memory_->table->exits[place].device == 0)
       continue;

@@ -35,6 +35,9 @@ class ReplySender final : public Ports {
   Time tick(bool sees_fabric);
   // The fabric lives, and none of the forwarders that this host may use does.
   bool has_no_exit() const { return has_no_exit_; }
+  // Those that it uses, or that stand by.
+  std::vector<NodeId> exits() const;
+  void avoid(const std::vector<NodeId>& failed) { choice_.avoid(failed); }
 
   void serialize(Archive& archive) { archive(choice_, last_hope_at_); }
 

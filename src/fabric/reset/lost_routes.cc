@@ -29,6 +29,7 @@ Time LostRoutes::tick(bool has_fault) {
 
 // A UDP client that has been told is told again only while it sends.
 void LostRoutes::look_at(Hold& hold) {
+  replies_.watch(hold);
   const auto known = last_lap_.find(hold.id);
   const Time found = node_.now() - (sender_.has_no_exit() ? kFailureKnownWithin : 0s);
   const Time since = known != last_lap_.end() ? known->second : found;
@@ -36,7 +37,7 @@ void LostRoutes::look_at(Hold& hold) {
   if (!rests && ports_.reaches(hold.flow.client.address) && !replies_.has_lost_replies_of(hold) &&
       !sender_.has_no_exit())
     return;
-  const bool is_due = node_.now() - since > kOutageAllowed;
+  const bool is_due = node_.now() - since > kOutageAllowed || replies_.has_lost_all_replies_of(hold);
   this_lap_[hold.id] = is_due ? Time{} : since;
   if (is_due && !rests) end(hold);
 }

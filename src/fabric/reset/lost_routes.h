@@ -13,7 +13,7 @@ namespace ff {
 class LostRoutes {
  public:
   LostRoutes(Node& node, AgentPorts& ports, HoldTable& table, const HostView& view, GateExpiry& expiry,
-             const ReplyTest& replies, const ReplySender& sender)
+             ReplyTest& replies, const ReplySender& sender)
       : node_(node),
         ports_(ports),
         table_(table),
@@ -24,10 +24,10 @@ class LostRoutes {
 
   // If not, the round gets no answer, and its ingress refuses the player.
   bool can_answer(const Flow& flow) {
-    return ports_.reaches(flow.client.address) && !replies_.has_failed(flow.service.address) &&
-           !sender_.has_no_exit();
+    replies_.on_newcomer(flow);
+    return ports_.reaches(flow.client.address) && !replies_.refuses(flow) && !sender_.has_no_exit();
   }
-  // It looks only while the host's network has a fault, or no default route.
+  // It looks only while the host's network has a fault, or its routes leave some networks out.
   Time tick(bool has_fault);
 
  private:
@@ -41,7 +41,7 @@ class LostRoutes {
   HoldTable& table_;
   const HostView& view_;
   GateExpiry& expiry_;
-  const ReplyTest& replies_;
+  ReplyTest& replies_;
   const ReplySender& sender_;
   Time due_{};
   size_t next_ = 0;

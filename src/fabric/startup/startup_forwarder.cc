@@ -97,7 +97,7 @@ struct StartupForwarder::Speaker {
     if (!uses_routes() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
   }
   void on(Peer& from, const msg::GetPass& question) { replies.on_get_pass(from, question); }
-  void on(const Peer& /*from*/, const msg::Reply& reply) { replies.on_reply(reply); }
+  void on(const Peer& from, const msg::Reply& reply) { replies.on_reply(from.info.id, reply); }
   // The predecessor's program may still take the tunnels for this id, and hand them to a device that is gone.
   // So an empty one, which tries that way, gets no answer, and its host turns to sealed datagrams.
   void on_reply_tunnel(Bytes datagram) {

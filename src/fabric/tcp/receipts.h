@@ -25,11 +25,12 @@ class Receipts {
       acknowledged_at_ = clocks_.now();
     } else if (is_current && !packet.payload.empty() && packet.seq + 1 != hold.client_acked &&
                window::between(packet.end_seq(), hold.client_acked - window::kNear, hold.client_acked)) {
-      missed_at_ = clocks_.now();  // A keepalive, which may have one old byte, does not count.
+      // A keepalive, which may have one old byte, does not count.
+      missed_at_ = missed_from_[hold.flow.service.address] = clocks_.now();
     }
   }
   void on_server_packet(const Hold& hold, const Packet& packet) {
-    if (!is_watching_ || packet.kind != PacketKind::kTcp) return;
+    if (!awaits_proof(hold.flow.service.address) || packet.kind != PacketKind::kTcp) return;
     const bool is_new = packet.has(tcp::kSyn)
                             ? hold.attempt == Hold::Attempt::kSent
                             : hold.open() && !hold.lagging && packet.seq == hold.server_next;
@@ -38,17 +39,27 @@ class Receipts {
     sent_.try_emplace(hold.id, packet.seq);
   }
 
-  // Whether to look for proofs. The kernel must pass no packet meanwhile.
-  void watch(bool is_on) {
-    if (std::exchange(is_watching_, is_on) == is_on) return;
-    sent_ = {};
-    proven_ = {};
+  // Where to look for proofs.
+  void watch(absl::flat_hash_set<IpAddress> anycast) {
+    if (anycast == watched_) return;
+    if (!std::ranges::all_of(watched_, [&](const IpAddress& one) { return anycast.contains(one); }))
+      sent_ = {};
+    watched_ = std::move(anycast);
+    absl::erase_if(proven_, [&](const IpAddress& one) { return !watched_.contains(one); });
+  }
+  // The kernel must pass none of this address's packets meanwhile.
+  bool awaits_proof(const IpAddress& anycast) const {
+    return !watched_.empty() && watched_.contains(anycast) && !has_proof(anycast);
   }
   // A client has acknowledged bytes that first left this address during the watch.
   bool has_proof(const IpAddress& anycast) const { return proven_.contains(anycast); }
   // Of those that the agent has seen itself.
   Time acknowledged_at() const { return acknowledged_at_; }
   Time missed_at() const { return missed_at_; }
+  bool has_missed_since(const IpAddress& anycast, Time since) const {
+    const auto found = missed_from_.find(anycast);
+    return found != missed_from_.end() && found->second > since;
+  }
 
  private:
   static constexpr size_t kMostWatched = 4096;
@@ -65,7 +76,8 @@ class Receipts {
   const Clocks& clocks_;
   Time acknowledged_at_{};
   Time missed_at_{};
-  bool is_watching_ = false;
+  absl::flat_hash_map<IpAddress, Time> missed_from_;
+  absl::flat_hash_set<IpAddress> watched_;
   absl::flat_hash_map<HoldId, uint32_t> sent_;  // The first new number of each.
   absl::flat_hash_set<IpAddress> proven_;
 };

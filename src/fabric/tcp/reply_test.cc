@@ -9,6 +9,7 @@ namespace ff {
 namespace {
 
 constexpr Duration kBetweenCalmTrials = 1s;
+constexpr Duration kBetweenNewcomersTrials = 250ms;
 constexpr Duration kBetweenTrials = 125ms;
 // The host hurries for so long after a probe first goes unanswered, and after each miss.
 constexpr Duration kHurryLasts = 2s;
@@ -17,6 +18,7 @@ constexpr Duration kHurryLasts = 2s;
 constexpr int kCopiesOfAProbe = 3;
 constexpr uint32_t kMissesOfAFault = 9;
 static_assert((kMissesOfAFault - 1) * kBetweenTrials >= kOutageAllowed);
+constexpr uint32_t kMissesOfAnExit = 4;  // To leave one needlessly harms nobody.
 constexpr uint32_t kMissesOfASuspicion = 2;
 constexpr Duration kMissesLast = 10s;
 constexpr Duration kClientsProofLasts = 1min;
@@ -24,11 +26,14 @@ constexpr Duration kSignOfLossLasts = 3s;
 
 }  // namespace
 
-ReplyTest::ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts)
+ReplyTest::ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts, LentHolds& lent,
+                     ReplySender& sender)
     : node_(node),
       uplink_(uplink),
       backends_(backends),
       receipts_(receipts),
+      lent_(lent),
+      sender_(sender),
       first_nonce_(remix(node.settings.random_seed ^ remix(to_wire(node.now())))) {
   list_tests();
 }
@@ -36,16 +41,24 @@ ReplyTest::ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receip
 // An address that stays keeps what is known of it.
 void ReplyTest::list_tests() {
   lists_ = node_.services.lists();
-  absl::flat_hash_map<std::pair<IpAddress, ServiceId>, Test> earlier;
-  for (const Test& test : std::exchange(tests_, {})) earlier[{test.source.address, test.service}] = test;
+  absl::flat_hash_map<std::tuple<IpAddress, ServiceId, NodeId>, Test> earlier;
+  for (const Test& test : std::exchange(tests_, {}))
+    earlier[{test.source.address, test.service, test.exit}] = test;
+  std::vector<NodeId> ways{NodeId::kNone};
+  if (exits_.size() > 1) ways.insert(ways.end(), exits_.begin(), exits_.end());
   trials_ = {};
   const std::vector<Service>& services = node_.settings.services;
   for (ServiceId id = 0; node_.settings.tests_replies && id < services.size(); ++id) {
     for (const IpAddress& address : services[id].addresses) {
-      const Test fresh{.service = id, .turn = static_cast<uint32_t>(node_.self.id), .proven_at = node_.now()};
-      tests_.push_back(earlier.try_emplace({address, id}, fresh).first->second);
-      // A filter may let out only the services' ports.
-      tests_.back().source = {address, services[id].ports.front().first};
+      for (const NodeId exit : ways) {
+        const Test fresh{.service = id,
+                         .exit = exit,
+                         .turn = static_cast<uint32_t>(node_.self.id),
+                         .proven_at = node_.now()};
+        tests_.push_back(earlier.try_emplace({address, id, exit}, fresh).first->second);
+        // A filter may let out only the services' ports.
+        tests_.back().source = {address, services[id].ports.front().first};
+      }
     }
   }
 }
@@ -54,21 +67,45 @@ Time ReplyTest::tick(bool is_in_order) {
   if (lists_ != node_.services.lists()) list_tests();
   if (tests_.empty()) return Time::max();
   if (node_.now() < due_) return due_;
+  if (std::vector<NodeId> exits = sender_.exits(); exits != exits_) {
+    exits_ = std::move(exits);
+    list_tests();
+  }
   review();
-  Test& next = *std::ranges::min_element(tests_, {}, &Test::due);
+  review_exits();
+  hurry_for_newcomer();
+  const auto turn_of = [&](const Test& test) { return can_probe(test) ? test.due : Time::max(); };
+  Test& next = *std::ranges::min_element(tests_, {}, turn_of);
   if (!is_in_order || node_.peers.membership() == nullptr) {
     silent_since_ = Time::max();
-  } else if (next.due <= node_.now()) {
+  } else if (turn_of(next) <= node_.now()) {
     start_trial(next);
   }
   return due_ = node_.now() + kBeat / 2;
 }
 
+bool ReplyTest::can_probe(const Test& test) const {
+  return backends_.has(test.service) && test.source.address.is_v4() == node_.self.address.address.is_v4();
+}
+
+bool ReplyTest::is_of(const Test& test, const Flow& flow) const {
+  return test.exit == NodeId::kNone && test.source.address == flow.service.address &&
+         node_.services.find(flow) == test.service;
+}
+
+void ReplyTest::hurry_for_newcomer() {
+  const std::optional<Flow> flow = std::exchange(newcomer_, std::nullopt);
+  if (!flow) return;
+  for (Test& test : tests_) {
+    // A client's proof lasts longer.
+    if (is_of(test, *flow) && test.due == test.proven_at + kBetweenCalmTrials)
+      test.due = test.proven_at + kBetweenNewcomersTrials;
+  }
+}
+
 void ReplyTest::start_trial(Test& test) {
   const Time now = node_.now();
   test.due = now + kBetweenCalmTrials;
-  if (!backends_.has(test.service) || test.source.address.is_v4() != node_.self.address.address.is_v4())
-    return;
   const bool is_doubted = test.unheard_since != Time::max();
   test.turn += is_doubted ? 1 : 0;
   absl::InlinedVector<SiteId, kMaxSites> far_sites;
@@ -78,15 +115,16 @@ void ReplyTest::start_trial(Test& test) {
   if (far_sites.empty()) return;
   std::ranges::rotate(far_sites, far_sites.begin() + static_cast<ptrdiff_t>(test.turn % far_sites.size()));
   Peer* witness = forwarder_in(far_sites.front(), test.turn / far_sites.size());
-  if (witness == nullptr) return;
+  Peer* exit = test.exit != NodeId::kNone ? node_.peers.find(test.exit) : nullptr;
+  if (witness == nullptr || (test.exit != NodeId::kNone && exit == nullptr)) return;
 
   ++last_trial_;
   trials_[last_trial_ % trials_.size()] = {last_trial_, static_cast<size_t>(&test - tests_.data()), now};
   for (int copies = is_doubted ? kCopiesOfAProbe : 1; copies > 0; --copies)
-    send(kAnycast, test.source, witness->info.wan_address);
+    send(kAnycast, test.source, witness->info.wan_address, exit);
   if (is_doubted) send_controls(test, *witness, far_sites);
   test.unheard_since = std::min(test.unheard_since, now);
-  silent_since_ = std::min(silent_since_, now);
+  if (exit == nullptr) silent_since_ = std::min(silent_since_, now);
   if (now - std::max(test.unheard_since, test.missed_at) < kHurryLasts)
     test.due = now + kBetweenTrials + (is_doubted ? Duration{} : node_.peers.round_trip(*witness));
 }
@@ -122,11 +160,11 @@ void ReplyTest::on_heard(const msg::ProbeHeard& heard) {
   const auto probe = static_cast<Probe>((heard.nonce - first_nonce_) % kProbes);
   Trial& trial = trials_[number % trials_.size()];
   if (number == 0 || trial.number != number) return;
-  if (probe == kAnycast || probe == kOwnAddress) {
+  Test& test = tests_[trial.test];
+  if ((probe == kAnycast && test.exit == NodeId::kNone) || probe == kOwnAddress) {
     heard_at_ = node_.now();
     silent_since_ = Time::max();
   }
-  Test& test = tests_[trial.test];
   const bool was_a_miss = trial.is_a_miss(test.source.address);
   trial.heard_from[probe] = heard.sender.address;
   if (probe == kAnycast) return test.note_proven(trial.sent, kBetweenCalmTrials);
@@ -152,15 +190,28 @@ void ReplyTest::Test::note_proven(Time at, Duration rest) {
   misses = 0;
 }
 
+bool ReplyTest::Test::has_failed() const { return exit == NodeId::kNone && misses >= kMissesOfAFault; }
+
+// No probe can try the other family. If a service's tested addresses have all failed, the network seems to
+// check every source, and only a client can show otherwise.
+bool ReplyTest::is_shut(const Test& test) const {
+  if (can_probe(test)) return test.has_failed();
+  return (unheard_ >> test.service & 1) != 0 && !receipts_.has_proof(test.source.address);
+}
+
 void ReplyTest::review() {
   is_suspicious_ = false;
   fault_.clear();
+  uint64_t failed = 0;
+  uint64_t sound = 0;
   for (Test& test : tests_) {
     if (node_.now() - test.missed_at > kMissesLast) test.misses = 0;
+    if (test.exit != NodeId::kNone) continue;
     if (test.misses >= kMissesOfASuspicion && receipts_.has_proof(test.source.address))
       test.note_proven(node_.now(), kClientsProofLasts);
-    is_suspicious_ |= test.misses >= kMissesOfASuspicion;
-    if (test.misses >= kMissesOfAFault) {
+    is_suspicious_ |= test.misses >= kMissesOfASuspicion && !test.has_failed();
+    (test.has_failed() ? failed : sound) |= uint64_t{can_probe(test)} << test.service;
+    if (test.has_failed()) {
       fault_ = "packets from " + test.source.address.to_string() +
                " do not get out, though the host's own do: " +
                (node_.settings.exit_sites.empty()
@@ -168,24 +219,64 @@ void ReplyTest::review() {
                     : "its exits must be let send them, or be left out of servers.exit_sites");
     }
   }
-  receipts_.watch(is_suspicious_);
+  unheard_ = failed & ~sound;
+  review_addresses();
 }
 
-const ReplyTest::Test* ReplyTest::find_failed(const IpAddress& anycast) const {
+void ReplyTest::review_addresses() {
+  closed_ = unheard_;
+  absl::flat_hash_set<IpAddress> watched;
+  std::vector<IpAddress> shut;
+  for (const Test& test : tests_) {
+    if (test.exit != NodeId::kNone) continue;
+    if (test.misses >= kMissesOfASuspicion || (unheard_ >> test.service & 1) != 0)
+      watched.insert(test.source.address);
+    if (is_shut(test)) {
+      shut.push_back(test.source.address);
+    } else {
+      closed_ &= ~(uint64_t{1} << test.service);
+    }
+  }
+  receipts_.watch(std::move(watched));
+  lent_.withhold_addresses(std::move(shut));
+}
+
+void ReplyTest::review_exits() {
+  std::vector<NodeId> failed;
+  for (const Test& test : tests_) {
+    if (test.exit != NodeId::kNone && test.misses >= kMissesOfAnExit) failed.push_back(test.exit);
+  }
+  sender_.avoid(failed);
+}
+
+bool ReplyTest::refuses(const Flow& flow) const {
+  return !fault_.empty() &&
+         std::ranges::any_of(tests_, [&](const Test& test) { return is_of(test, flow) && is_shut(test); });
+}
+
+const ReplyTest::Test* ReplyTest::find_failed(const Flow& flow) const {
   if (fault_.empty()) return nullptr;
-  const auto found = std::ranges::find_if(tests_, [&](const Test& test) {
-    return test.misses >= kMissesOfAFault && test.source.address == anycast;
-  });
+  const auto found =
+      std::ranges::find_if(tests_, [&](const Test& test) { return test.has_failed() && is_of(test, flow); });
   return found != tests_.end() ? &*found : nullptr;
 }
 
+void ReplyTest::watch(Hold& hold) const {
+  if (lent_.withholds_address_of(hold)) lent_.take_back(hold);
+}
+
 bool ReplyTest::has_lost_replies_of(const Hold& hold) const {
-  const Test* test = find_failed(hold.flow.service.address);
+  const Test* test = find_failed(hold.flow);
   if (test == nullptr) return false;
   // A real client has missed a reply, and none has shown that it gets any.
-  if (receipts_.missed_at() > test->unheard_since) return true;
-  return hold.flow.is_tcp() ? hold.server_acked != hold.server_next
-                            : hold.udp.first_heard_at >= to_seconds(test->proven_at);
+  if (receipts_.has_missed_since(test->source.address, test->unheard_since)) return true;
+  return hold.flow.is_tcp() ? hold.server_acked != hold.server_next : test->is_older_than(hold);
+}
+
+// With exits, the probes may have taken another way than the replies.
+bool ReplyTest::has_lost_all_replies_of(const Hold& hold) const {
+  const Test* test = find_failed(hold.flow);
+  return test != nullptr && exits_.empty() && !hold.flow.is_tcp() && test->is_older_than(hold);
 }
 
 // A host whose probes have never been heard has no way to the forwarders by its players' card.
@@ -196,14 +287,10 @@ bool ReplyTest::replies_seem_lost() const {
          (silent_since_ < now - kOutageAllowed && now - heard_at_ < kBetweenCalmTrials + kSignOfLossLasts);
 }
 
-// The successor may have other services, and then begins afresh.
+// The successor may have other services.
 void ReplyTest::serialize(Archive& archive) {
-  std::vector<Test> carried = tests_;
-  archive(carried);
-  const auto is_same = [](const Test& a, const Test& b) {
-    return a.source == b.source && a.service == b.service;
-  };
-  if (std::ranges::equal(carried, tests_, is_same)) tests_ = std::move(carried);
+  archive(tests_, exits_);
+  if (archive.loading()) list_tests();
   review();
 }
 

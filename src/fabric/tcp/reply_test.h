@@ -6,10 +6,14 @@
 // comes from the anycast address. A probe counts as missed only if the same witness hears, at the same time,
 // one from the host's own address, and one that a forwarder has sent from the anycast address. And a TCP
 // client that hears the host overrules any number of missed probes.
+//
+// Each address of each service fails by itself. A host with several exits also tests each of those, and
+// leaves one that fails.
 #pragma once
 
 #include "fabric/node.h"
 #include "fabric/placement/backends.h"
+#include "fabric/replies/reply_sender.h"
 #include "fabric/tcp/receipts.h"
 
 namespace ff {
@@ -17,7 +21,8 @@ namespace ff {
 class ReplyTest {
  public:
   // `uplink` sends from the host itself, even if its replies take an exit.
-  ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts);
+  ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts, LentHolds& lent,
+            ReplySender& sender);
 
   void on_heard(const msg::ProbeHeard& heard);
   // It sends nothing unless the host's network `is_in_order` otherwise.
@@ -25,11 +30,19 @@ class ReplyTest {
 
   // Empty unless the replies from some address do not get out.
   const std::string& fault() const { return fault_; }
-  bool has_failed(const IpAddress& anycast) const { return find_failed(anycast) != nullptr; }
+  bool refuses(const Flow& flow) const;
+  // A bit for each service that has no address left.
+  uint64_t closed() const { return closed_; }
+  // Its address is tested soon, so that it can be refused in time.
+  void on_newcomer(const Flow& flow) { newcomer_ = flow; }
+  // Takes the hold from the kernel, if the agent must see its packets.
+  void watch(Hold& hold) const;
   // Whether the address has failed, and this connection's replies must have been lost too. An older UDP flow
   // shows nothing by itself, and its reset would be wrong if only the probes were filtered.
   bool has_lost_replies_of(const Hold& hold) const;
-  // Probes are being missed, so the agent must see every acknowledgement.
+  // For such a connection: whether it has come too late to get any reply.
+  bool has_lost_all_replies_of(const Hold& hold) const;
+  // Probes have begun to be missed, so the agent must see every acknowledgement.
   bool is_suspicious() const { return is_suspicious_; }
   // For a second nothing has shown that packets get out, though something should have.
   bool replies_seem_lost() const;
@@ -50,6 +63,7 @@ class ReplyTest {
   struct Test {
     Endpoint source;
     ServiceId service = 0;
+    NodeId exit = NodeId::kNone;  // It sends the probes, if the test is of that exit alone.
     Time due{};
     uint32_t turn = 0;  // It chooses the witness, and stays with one that hears.
     Time proven_at{};
@@ -58,6 +72,9 @@ class ReplyTest {
     Time missed_at{};
 
     void note_proven(Time at, Duration rest);
+    bool has_failed() const;
+    // Its last proof is.
+    bool is_older_than(const Hold& udp) const { return udp.udp.first_heard_at >= to_seconds(proven_at); }
   };
 
   struct Trial {
@@ -76,15 +93,24 @@ class ReplyTest {
   // The host sends it itself, unless a forwarder is named.
   void send(Probe probe, const Endpoint& from, const Endpoint& to, Peer* by = nullptr);
   void review();
-  const Test* find_failed(const IpAddress& anycast) const;
+  void review_addresses();
+  void review_exits();
+  void hurry_for_newcomer();
+  bool can_probe(const Test& test) const;
+  bool is_of(const Test& test, const Flow& flow) const;
+  bool is_shut(const Test& test) const;
+  const Test* find_failed(const Flow& flow) const;
 
   Node& node_;
   Ports& uplink_;
   const Backends& backends_;
   Receipts& receipts_;
+  LentHolds& lent_;
+  ReplySender& sender_;
   const uint64_t first_nonce_;
   std::vector<Test> tests_;
   uint32_t lists_ = 0;              // The node's services when those were listed.
+  std::vector<NodeId> exits_;       // And its exits.
   std::array<Trial, 64> trials_{};  // The latest, by number.
   uint64_t last_trial_ = 0;
   Time due_{};
@@ -92,6 +118,9 @@ class ReplyTest {
   Time silent_since_ = Time::max();
   bool is_suspicious_ = false;
   std::string fault_;
+  uint64_t unheard_ = 0;  // A bit for each service whose tested addresses have all failed.
+  uint64_t closed_ = 0;
+  std::optional<Flow> newcomer_;
 };
 
 }  // namespace ff

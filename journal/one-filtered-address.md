@@ -1,0 +1,11 @@
+# One filtered address closed a host to all games
+
+**Found by** the tester of set-ups from the field. A game was launched on an address that the network did not yet allow, and the old game refused 30 of 30 players.
+
+**Cause.** Any failed test of replies was a fault of the whole host. It also took every connection out of the kernel, and a client's resend at any address counted against the failed one.
+
+**Fix.** Each address of each service fails by itself, and clients' evidence counts only for their own address. A service closes when it has no address left. The status still reports the fault.
+
+**Cost.** A heartbeat closes services, and not addresses. So if only one host has a filtered address, it now refuses its share of that address's players, where the other hosts used to get them. That is a known issue.
+
+**Tests.** `test_a_filtered_address_leaves_the_hosts_other_addresses_open`, `ReplyTestTest.AnotherServicesFilterLeavesThisOneOpen`.
