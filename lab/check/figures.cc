@@ -39,7 +39,8 @@ Json connections(const Figures& figures) {
           {"survived", figures[Count::kSurvived]},
           {"reset", figures[Count::kReset]},
           {"young_lost", figures[Count::kYoungLost]},
-          {"left_hanging", figures[Count::kLeftHanging]}};
+          {"left_hanging", figures[Count::kLeftHanging]},
+          {"waited_out_split", figures[Count::kWaitedOutSplit]}};
 }
 
 Json load(const Figures& figures, Duration timed_part) {

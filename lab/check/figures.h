@@ -36,6 +36,7 @@ enum class Count : uint8_t {
   kReset,
   kYoungLost,
   kLeftHanging,
+  kWaitedOutSplit,  // New UDP flows that had no answer in time, but were owed none yet.
 
   // Over the timed part.
   kPacketsOffered,

@@ -64,11 +64,21 @@ void write_events(fmt::ostream file, const Record& record, Time zero) {
   file.close();
 }
 
+void write_waits(fmt::ostream file, const History& history) {
+  file.print("conn,figure,from_us,to_us,usual_us\n");
+  for (const History::Wait& wait : history.waits) {
+    file.print("{},{},{},{},{}\n", wait.conn, wait.figure, cell(wait.from, Time{}), cell(wait.to, Time{}),
+               wait.usual.count());
+  }
+  file.close();
+}
+
 }  // namespace
 
 void History::merge(const History& other) {
   attempts.insert(attempts.end(), other.attempts.begin(), other.attempts.end());
   visits.insert(visits.end(), other.visits.begin(), other.visits.end());
+  waits.insert(waits.end(), other.waits.begin(), other.waits.end());
 }
 
 void History::write(const std::filesystem::path& directory, const Scenario& scenario, const Record& record,
@@ -79,6 +89,7 @@ void History::write(const std::filesystem::path& directory, const Scenario& scen
   write_clients(fmt::output_file((directory / "clients.csv").string()), *this, scenario, zero);
   write_servers(fmt::output_file((directory / "servers.csv").string()), *this, record, zero);
   write_events(fmt::output_file((directory / "events.csv").string()), record, zero);
+  write_waits(fmt::output_file((directory / "waits.csv").string()), *this);
 }
 
 }  // namespace ff::lab

@@ -32,11 +32,22 @@ struct History {
     bool is_doubled = false;
   };
 
+  // When a connection waited for what a figure of the report counts or measures.
+  struct Wait {
+    Time from;
+    Time to;
+    Duration usual{};  // The part that its way takes anyway.
+    ConnId conn = kNoConn;
+    std::string figure;
+  };
+
   std::vector<Attempt> attempts;
   std::vector<Visit> visits;
+  std::vector<Wait> waits;
 
   void merge(const History& other);
-  // Writes clients.csv, servers.csv and events.csv, with times counted from `zero`. Throws if it cannot.
+  // Writes clients.csv, servers.csv and events.csv, with times counted from `zero`, and waits.csv, with the
+  // clock's own readings. Throws if it cannot.
   void write(const std::filesystem::path& directory, const Scenario& scenario, const Record& record,
              Time zero);
 };

@@ -106,7 +106,17 @@ bool is_bystander(const Story& story, const Record& record) {
 struct Lateness {
   bool is_late = false;
   std::optional<Reason> excuse;  // Only if every late byte has one.
+  std::vector<History::Wait> waits;
 };
+
+std::vector<History::Wait> waits_of(const std::vector<Delivery>& stalls, const Story& story,
+                                    const Record& record) {
+  std::vector<History::Wait> waits;
+  waits.reserve(stalls.size());
+  for (const Delivery& stall : stalls)
+    waits.push_back({stall.written, stall.delivered, usual_delay(story, record)});
+  return waits;
+}
 
 Lateness lateness(const Story& story, const Record& record) {
   if (!story.trouble) return {};
@@ -126,8 +136,9 @@ Lateness lateness(const Story& story, const Record& record) {
              stall.delivered <= first.delivered + kMostAddedDelay;
     });
   };
-  if (!std::ranges::all_of(others, follows_an_excused)) return {.is_late = true};
-  return {reason.has_value(), reason};
+  std::erase_if(others, follows_an_excused);
+  if (!others.empty()) return {.is_late = true, .waits = waits_of(others, story, record)};
+  return {reason.has_value(), reason, waits_of(excused, story, record)};
 }
 
 }  // namespace
@@ -191,23 +202,34 @@ void Judge::sentence(const Story& story, const Record& record) {
 void Judge::judge_setup(const Story& story, const Record& record) {
   const Time answered = std::min(story.established, story.ended);
   const bool has_answer = has_an_answer(story);
-  if (has_answer) figures_.setup.add(answered - story.first_sent);
+  if (has_answer) {
+    figures_.setup.add(answered - story.first_sent);
+    note_wait(story, "setup_ms", {story.first_sent, answered});
+  }
   const Time owed = answer_owed_from(story, record);
-  if ((!has_answer && owed == story.first_sent) || answered - owed > kMostAnswerTime)
-    charge(Count::kUnanswered, excuse_setup(story, answered, record), story, record, {Symptom::kUnanswered});
+  if ((!has_answer && owed == story.first_sent) || answered - owed > kMostAnswerTime) {
+    charge(Count::kUnanswered, excuse_setup(story, answered, record), story, record,
+           {.symptom = Symptom::kUnanswered, .waits = {{owed, answered}}});
+  } else if (answered - story.first_sent > kMostAnswerTime) {
+    ++figures_[Count::kWaitedOutSplit];
+  }
   if (story.ending == Ending::kRefused) judge_refusal(story, record);
 }
 
 // Only TCP shows that a client on a dead server's tuple is a new one, and only once that server cannot
 // return.
 void Judge::judge_refusal(const Story& story, const Record& record) {
+  const History::Wait wait{story.first_sent, story.ended};
   ++figures_[Count::kRefused];
+  note_wait(story, "connections.refused", wait);
   if (!is_calm(story, record) || record.has_dead_claim(kFirstGroupPort + story.group, story.ended)) return;
   const bool follows_the_dead = death_of(story.previous_server, record) <= story.ended;
   ++figures_[follows_the_dead ? Count::kRefusedOnDeadTuple : Count::kRefusedCalm];
+  if (!follows_the_dead) note_wait(story, "connections.refused_calm", wait);
   if (story.met_full_table || (follows_the_dead && (story.is_udp || may_seem_cut_off(story, record)))) return;
   ++figures_[Count::kRefusedNeedlessly];
-  note_wrong(figures_.examples.back(), "refused in a calm", story, record, {Symptom::kRefused});
+  if (note_wrong(figures_.examples.back(), "refused in a calm", story, record, {Symptom::kRefused}))
+    note_wait(story, "connections.refused_needlessly", wait);
 }
 
 // Returns whether the connection survived.
@@ -231,11 +253,15 @@ bool Judge::judge_fate(const Story& story, const Record& record) {
 }
 
 void Judge::judge_doomed(const Story& story, Time died, const Record& record) {
-  if (story.ending == Ending::kReset) figures_.reset.add(story.ended - died);
+  if (story.ending == Ending::kReset) {
+    figures_.reset.add(story.ended - died);
+    note_wait(story, "reset_ms", {died, story.ended});
+  }
   if (story.ending == Ending::kHung) {
     charge(Count::kBlackholed, std::nullopt, story, record, {Symptom::kBlackholed});
   } else if (story.ended - died > kMostAnswerTime) {
-    charge(Count::kBlackholed, excuse_reset(story, died, record), story, record, {Symptom::kBlackholed});
+    charge(Count::kBlackholed, excuse_reset(story, died, record), story, record,
+           {.symptom = Symptom::kBlackholed, .waits = {{died, story.ended}}});
   }
 }
 
@@ -244,7 +270,8 @@ bool Judge::judge_overstay(const Story& story, const Record& record) {
   const std::optional<Overstay> overstay = overstay_of(story, record);
   if (!overstay) return false;
   const std::optional<Reason> excuse = excuse_reset(story, overstay->since, record);
-  charge(Count::kBlackholed, excuse, story, record, {Symptom::kBlackholed, overstay->known_issue});
+  charge(Count::kBlackholed, excuse, story, record,
+         {Symptom::kBlackholed, overstay->known_issue, {{overstay->since, story.ended}}});
   // A known issue must not hide what became of the connection.
   return !excuse && overstay->known_issue.empty();
 }
@@ -258,6 +285,7 @@ void Judge::judge_reset(const Story& story, const Record& record) {
   if (!allows_reset(ground))
     return charge(Count::kBroken, std::nullopt, story, record, {Symptom::kReset, known_issue_of(ground)});
   figures_.reset.add(story.ended - outage);
+  note_wait(story, "reset_ms", {outage, story.ended});
 }
 
 void Judge::judge_hung(const Story& story, const Record& record) {
@@ -278,33 +306,49 @@ void Judge::judge_survivor(const Story& story, const Record& record) {
   if (story.moved) {
     ++figures_[Count::kMovedSurvived];
     figures_.added_delay.add(added_delay(story, record));
+    if (story.trouble) {
+      for (const History::Wait& wait : waits_of(story.trouble->stalls, story, record))
+        note_wait(story, "added_delay_ms", wait);
+    }
   } else if (is_bystander(story, record)) {
     figures_.bystander_delay.add(added_delay(story, record));
   }
   if (const Lateness late = lateness(story, record); late.is_late) {
-    charge(Count::kLate, late.excuse, story, record, {Symptom::kLate});
+    charge(Count::kLate, late.excuse, story, record, {.symptom = Symptom::kLate, .waits = late.waits});
   }
 }
 
 void Judge::charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record,
-                   Sign sign) {
+                   const Sign& sign) {
+  const auto note_waits = [&](std::string_view family, std::string_view name) {
+    for (const History::Wait& wait : sign.waits) note_wait(story, fmt::format("{}.{}", family, name), wait);
+  };
   // An excused hang is a delay without end.
   if (violation != Count::kBroken || excuse) ++figures_[missed_by(violation)];
   if (excuse) {
     ++figures_.excused[static_cast<size_t>(*excuse)];
     excuse_ = excuse;
+    note_waits("excused", name_of(*excuse));
     return;
   }
   ++figures_[violation];
   if (!violation_ && (story.ending == Ending::kHung || !has_an_answer(story)))
     ++figures_[Count::kLeftHanging];
   violation_ = violation;
-  note_wrong(figures_.examples[static_cast<size_t>(violation)], name_of_violation(violation), story, record,
-             sign);
+  const std::string_view name = name_of_violation(violation);
+  if (note_wrong(figures_.examples[static_cast<size_t>(violation)], name, story, record, sign))
+    note_waits("violations", name);
+}
+
+void Judge::note_wait(const Story& story, std::string_view figure, History::Wait wait) {
+  if (!keep_history_) return;
+  wait.conn = story.conn;
+  wait.figure = figure;
+  history_.waits.push_back(std::move(wait));
 }
 
 // Returns how many connections have now met that one of the scenario's known issues, or 0 if none fits.
-uint64_t Judge::count_if_known(const Story& story, Sign sign) {
+uint64_t Judge::count_if_known(const Story& story, const Sign& sign) {
   const std::vector<KnownIssue>& issues = scenario_.known_issues;
   const auto found = std::ranges::find_if(issues, [&](const KnownIssue& issue) {
     const bool looks_alike = issue.symptom == Symptom::kRecognised ? issue.test == sign.known_issue
@@ -318,14 +362,17 @@ uint64_t Judge::count_if_known(const Story& story, Sign sign) {
   return ++figures_.known[found - issues.begin()];
 }
 
-void Judge::note_wrong(std::vector<std::string>& examples, std::string_view title, const Story& story,
-                       const Record& record, Sign sign) {
+// Returns false for a known issue.
+bool Judge::note_wrong(std::vector<std::string>& examples, std::string_view title, const Story& story,
+                       const Record& record, const Sign& sign) {
+  const uint64_t times_known = count_if_known(story, sign);
   // Known ones must leave room for the examples of others.
-  if (count_if_known(story, sign) > 1 || examples.size() >= kExamplesOfEach) return;
+  if (times_known > 1 || examples.size() >= kExamplesOfEach) return times_known == 0;
   const std::string_view known = sign.known_issue;
   examples.push_back(fmt::format("{}: {}{}", title,
                                  describe(story, scenario_.traffic[story.group], record, zero_),
                                  known.empty() ? "" : fmt::format(" (known issue: {})", known)));
+  return times_known == 0;
 }
 
 }  // namespace ff::lab

@@ -29,7 +29,8 @@ class Judge {
   // What a violation looks like. One with no symptom cannot pass for a known issue.
   struct Sign {
     std::optional<Symptom> symptom;
-    std::string_view known_issue;  // If the checker recognises it.
+    std::string_view known_issue;      // If the checker recognises it.
+    std::vector<History::Wait> waits;  // Those that were too long.
   };
 
   void note_doubled(const Observation& seen, const Record& record);
@@ -42,10 +43,11 @@ class Judge {
   void judge_hung(const Story& story, const Record& record);
   void judge_survivor(const Story& story, const Record& record);
   void charge(Count violation, std::optional<Reason> excuse, const Story& story, const Record& record,
-              Sign sign);
-  uint64_t count_if_known(const Story& story, Sign sign);
-  void note_wrong(std::vector<std::string>& examples, std::string_view title, const Story& story,
-                  const Record& record, Sign sign);
+              const Sign& sign);
+  void note_wait(const Story& story, std::string_view figure, History::Wait wait);
+  uint64_t count_if_known(const Story& story, const Sign& sign);
+  bool note_wrong(std::vector<std::string>& examples, std::string_view title, const Story& story,
+                  const Record& record, const Sign& sign);
 
   const Scenario& scenario_;
   bool keep_history_;
