@@ -9,6 +9,21 @@ set(namespace_cores 8)
 # A drill that leaves single deadlines to its twin.
 set(drill_cores 8)
 
+# The tests that CI too runs with STRICT=1. Add one after 20 strict runs on a crowded machine with no failure.
+set(strict_in_ci
+    control.handover
+)
+
+# has_strict_form(TEST...): `scripts/test strict` runs them. See "Tests and real time" in docs/internals/testing.md.
+function(has_strict_form)
+  set_property(TEST ${ARGN} APPEND PROPERTY LABELS strict)
+  foreach(test ${ARGN})
+    if(test IN_LIST strict_in_ci)
+      set_property(TEST ${test} APPEND PROPERTY ENVIRONMENT STRICT=1)
+    endif()
+  endforeach()
+endfunction()
+
 add_custom_target(unit_tests)
 
 # add_unit_tests(FOLDER LIBRARY): one GoogleTest program from the folder's .cc files.
@@ -48,6 +63,7 @@ foreach(file ${kernel_tests})
   add_test(NAME ${name} COMMAND ${pytest} -p no:cacheprovider ${file})
   set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${namespace_cores} TIMEOUT 600
                        ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
+  has_strict_form(${name})
 endforeach()
 add_subdirectory(control)
 add_subdirectory(fuzz)
@@ -60,11 +76,12 @@ foreach(scenario ${scenarios})
   cmake_path(GET scenario STEM name)
   add_test(NAME drill.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/drill/real_time.py $<TARGET_FILE:flowfabric> ${scenario})
   set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 180)
-  # Every deadline in real time, for a quiet machine: ctest --test-dir build -C strict -L strict
-  add_test(NAME strict.${name} CONFIGURATIONS strict COMMAND flowfabric drill ${scenario} --allow-known-issues --allow-excused)
-  set_tests_properties(strict.${name} PROPERTIES LABELS strict RUN_SERIAL TRUE TIMEOUT 180)
+  has_strict_form(drill.${name})
 endforeach()
 add_test(NAME scripts.real_time COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_real_time.py)
+add_test(NAME scripts.stalls COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_stalls.py)
+add_test(NAME drill.statuses COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_statuses.py)
+set_tests_properties(drill.statuses PROPERTIES LABELS drill PROCESSORS 4 ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 # These judge a delay of 50 ms, and start twelve processes at once.
 set_tests_properties(drill.rolling-restart drill.all-forwarders-killed PROPERTIES RUN_SERIAL TRUE)
 add_test(NAME drill.command
@@ -79,6 +96,7 @@ add_test(NAME scripts.known_issues COMMAND ${pytest} -p no:cacheprovider ${CMAKE
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
 set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")
+has_strict_form(drill.command drill.spread)
 add_subdirectory(twin)
 add_subdirectory(independent)
 # A flood, and hundreds of players.

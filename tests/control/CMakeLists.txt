@@ -6,6 +6,7 @@ foreach(file ${files})
   set_tests_properties(${name} PROPERTIES ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric> LABELS kernel
                                           PROCESSORS 2 COST 100)
 endforeach()
+has_strict_form(control.handover)
 
 add_executable(membership_scale ${PROJECT_SOURCE_DIR}/experiments/membership_scale.cc fixtures.cc)
 target_link_libraries(membership_scale PRIVATE ff_control)

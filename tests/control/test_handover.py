@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 from loopback_fabric import PROGRAM, Fabric, endpoint, eventually, flowfabric
+from stalls import STRICT, stalls_so_far, watching_if_strict
 
 NODES = ["west-forwarder", "west-agent"]
 
@@ -320,15 +321,18 @@ def test_a_backend_with_a_slow_check_takes_players_throughout_a_handover(fabric:
     node, address = "west-agent", f"{fabric.net}.9:7040"
     check = f'check = {{ kind = "http", address = "{address}", interval_ms = 5000, timeout_ms = 5000 }}\n'
     fabric.file(node).write_text(fabric.file(node).read_text() + check)
-    with socket.create_server(endpoint(address)) as listener:
+    with socket.create_server(endpoint(address)) as listener, watching_if_strict():
         threading.Thread(target=answer_slowly, args=[listener], daemon=True).start()
         fabric.start_all()
         eventually(lambda: fabric.status(node)["backends"][0]["healthy"])
         fabric.spawn("successor", [PROGRAM, "agent", "--config", fabric.file(node), "--take-over"])
         accepting = set()
         for _ in range(200):
+            asked_at = time.monotonic()
             status = fabric.status("west-forwarder")
-            if not status["suspect_nodes"]:  # A stall of the machine takes any host out for a moment.
+            # A stall of the machine takes any host out for a moment.
+            may_have_stalled = not STRICT or stalls_so_far().explain_suspicion(asked_at, time.monotonic())
+            if not (status["suspect_nodes"] and may_have_stalled):
                 accepting.add(status["hosts_accepting"])
             time.sleep(0.015)
         assert fabric.processes[node].wait(30) == 0

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from real_time import STATUS_OF, failures_in, verdict_of_twin
+from real_time import STATUS_OF, failures_of_run, verdict_of_twin
 
 PROGRAM = os.environ["FLOWFABRIC"]
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -109,17 +109,18 @@ def test_a_node_that_dies_by_itself_fails_the_drill(scratch):
     assert not processes_naming(scratch)
 
 
+@pytest.mark.usefixtures("watched")
 def test_a_missed_expectation_gives_status_1(scratch, tmp_path):
     text = (
         'name = "<b>"' + SMALL.format(duration_ms=1500) + 'expect = { "connections.peak" = { min = 1000 } }'
     )
-    status, output = run(
-        scratch, text, "--scale", "0.5", "--report", tmp_path / "r.json", "--html", tmp_path / "p.html"
-    )
+    outputs = ["--report", tmp_path / "r.json", "--html", tmp_path / "p.html", "--history", tmp_path]
+    status, output = run(scratch, text, "--scale", "0.5", *outputs)
     assert verdict_of_twin(tmp_path / "scenario.toml") == "broken"
     report = json.loads((tmp_path / "r.json").read_text())
     assert (status, report["verdict"]) in {(1, "broken"), (3, "void")}, output
-    assert failures_in(report, {}) == [f"connections.peak is {report['connections']['peak']}, below 500"]
+    failures = failures_of_run(report, {}, tmp_path)
+    assert failures == [f"connections.peak is {report['connections']['peak']}, below 500"]
     assert not any(report["violations"].values())
     assert 100 <= report["connections"]["peak"] < 200
     assert report["expectations"][0]["min"] == 500
@@ -132,11 +133,12 @@ def test_a_missed_expectation_gives_status_1(scratch, tmp_path):
     assert "<b>" not in page
 
 
+@pytest.mark.usefixtures("watched")
 def test_shares_follow_weights(scratch, tmp_path):
     text = (SCENARIOS / "weights.toml").read_text()
     status, output = run(scratch, text, "--history", tmp_path / "history", "--report", tmp_path / "r.json")
     report = json.loads((tmp_path / "r.json").read_text())
-    assert not failures_in(report, {}), output
+    assert not failures_of_run(report, {}, tmp_path / "history"), output
     assert status == STATUS_OF[report["verdict"]]
     assert bool(list(scratch.iterdir())) == (report["verdict"] != "held")
     rows = rows_of(tmp_path / "history" / "servers.csv")
@@ -151,6 +153,7 @@ def test_shares_follow_weights(scratch, tmp_path):
 @pytest.mark.parametrize(
     ("options", "expected"), [([], 4), (["--allow-known-issues"], 4), (["--allow-excused"], 0)]
 )
+@pytest.mark.usefixtures("watched")
 def test_a_run_whose_router_uses_up_the_deadline_is_not_held(
     scratch: Path, options: list[str], expected: int
 ) -> None:
@@ -160,10 +163,11 @@ def test_a_run_whose_router_uses_up_the_deadline_is_not_held(
     traffic = [{ connections = 60, packets_per_s = 10, retransmit_ms = 50 }]
     event = [{ at_ms = 1000, do = "site_down", site = 0 }]
     """
-    status, output = run(scratch, text, *options, "--report", scratch.parent / "r.json")
+    outputs = ["--report", scratch.parent / "r.json", "--history", scratch.parent]
+    status, output = run(scratch, text, *options, *outputs)
     assert verdict_of_twin(scratch.parent / "scenario.toml") == "excused"
     report = json.loads((scratch.parent / "r.json").read_text())
-    assert not failures_in(report, {}), output
+    assert not failures_of_run(report, {}, scratch.parent), output
     assert report["excused"]["router_convergence"] > 0
     assert (status, report["verdict"]) in {(expected, "excused"), (1, "broken"), (3, "void")}, output
     assert f"verdict: {report['verdict']}" in output

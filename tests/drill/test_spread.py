@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from real_time import STATUS_OF, failures_in, verdict_of_twin
+from real_time import STATUS_OF, failures_of_run, verdict_of_twin
 
 PROGRAM = os.environ["FLOWFABRIC"]
 SCENARIO = """
@@ -39,7 +39,7 @@ def start(folder, machines, outside=False, layout="sites"):
     command = [PROGRAM, "drill", "scenario.toml", "--hosts", "hosts.toml", "--start", str(int(time.time()))]
     return [
         subprocess.Popen(
-            [*command, "--machine", str(i), "--part", f"{i}.part"],
+            [*command, "--machine", str(i), "--part", f"{i}.part", "--history", f"history-{i}"],
             cwd=folder,
             env={**os.environ, "TMPDIR": str(folder)},
             stdout=subprocess.PIPE,
@@ -67,7 +67,7 @@ def expect_a_site_loss_that_held(folder, merged):
     assert "verdict: " in merged.stdout, merged.stderr
     assert "was not seen" not in merged.stdout
     report = json.loads((folder / "report.json").read_text())
-    assert not failures_in(report, {}), merged.stdout
+    assert not failures_of_run(report, {}, folder), merged.stdout
     assert merged.returncode == (STATUS_OF | {"excused": 0})[report["verdict"]]
     connections = report["connections"]
     assert connections["peak"] >= 900
@@ -80,6 +80,7 @@ def expect_a_site_loss_that_held(folder, merged):
     return report
 
 
+@pytest.mark.usefixtures("watched")
 def test_three_machines_judge_one_drill(tmp_path):
     finish(start(tmp_path, MIXED))
     report = expect_a_site_loss_that_held(tmp_path, merge(tmp_path, [2, 0, 1]))
@@ -98,6 +99,7 @@ def test_three_machines_judge_one_drill(tmp_path):
         assert message in refused.stderr
 
 
+@pytest.mark.usefixtures("watched")
 def test_two_columns_judge_one_drill(tmp_path):
     finish(start(tmp_path, ["client_threads = 1"] * 2, layout="columns"))
     report = expect_a_site_loss_that_held(tmp_path, merge(tmp_path, [0, 1]))
@@ -116,6 +118,7 @@ def test_a_column_without_every_site_is_refused(tmp_path, keys, outside, message
     assert message in output
 
 
+@pytest.mark.usefixtures("watched")
 def test_a_loss_of_power_from_outside_is_seen_and_judged(tmp_path):
     *living, victim = start(tmp_path, APART, outside=True)
     assert any("2.00 s  open" in line for line in victim.stdout)

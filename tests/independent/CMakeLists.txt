@@ -6,3 +6,4 @@ set_property(TEST independent.drills PROPERTY ENVIRONMENT PYTHONPATH=${PROJECT_S
 set_tests_properties(independent.drills PROPERTIES LABELS drill PROCESSORS ${fabric_cores} TIMEOUT 300)
 add_test(NAME independent.kernel COMMAND ${run} --drills 0 --kernel-runs 1 --length-ms 2000 --allow-standstills)
 set_tests_properties(independent.kernel PROPERTIES LABELS kernel PROCESSORS 16 TIMEOUT 300)
+has_strict_form(independent.drills independent.kernel)

@@ -2,8 +2,9 @@
 
 import collections
 import math
+from collections.abc import Callable
 
-from record import Attempt, Event, Visit
+from record import Attempt, Event, Record, Visit
 
 MOST_ADDED_S = 1
 MOST_ANSWER_S = 2
@@ -44,11 +45,17 @@ def answer_s(attempt):
 
 
 class Judge:
-    def __init__(self, record, overlap_grace_s=OVERLAP_GRACE_S, stood_s=0):
+    def __init__(
+        self,
+        record: Record,
+        overlap_grace_s: float = OVERLAP_GRACE_S,
+        stalled_s: Callable[[float, float], float] = lambda _began, _ended: 0,
+    ) -> None:
         self.record = record
         self.topology = record.plan.topology
         self.groups = {group["name"]: group for group in record.plan.traffic}
-        self.grace_s = stood_s + (0 if record.plan.exact else overlap_grace_s)
+        self.grace_s = 0 if record.plan.exact else overlap_grace_s
+        self.stalled_s = stalled_s
 
     def findings(self):
         checks = (
@@ -227,17 +234,26 @@ class Judge:
             return f"its game server lives, but it ended as {attempt.end}"
         return None
 
+    def stalled_in_delay_s(self, attempt: Attempt) -> float:
+        """The record does not say when the worst delay came, so it is taken to have begun with a fault."""
+        starts = [event.at for event in self.during(attempt)] or [attempt.first_sent]
+        return max(self.stalled_s(start, start + attempt.added_delay) for start in starts)
+
+    def most_wait_s(self, began: float, waited_s: float) -> float:
+        stalled_s = self.stalled_s(began, began + waited_s) if waited_s > MOST_ANSWER_S else 0
+        return MOST_ANSWER_S + self.grace_s + stalled_s
+
     def delay(self, attempt):
         if attempt.added_delay <= MOST_ADDED_S or not attempt.visits or self.is_doomed(attempt):
             return None
-        most_s = self.most_delay_s(attempt) + self.grace_s
+        most_s = self.most_delay_s(attempt) + self.grace_s + self.stalled_in_delay_s(attempt)
         if attempt.end != "reset" and attempt.added_delay > most_s:
             return f"{attempt.added_delay:.3f} s of added delay, where {most_s:.3f} s is allowed"
         return None
 
     def reset(self, attempt):
         waited_s = attempt.ended - self.death(attempt)
-        if attempt.established < math.inf and waited_s > MOST_ANSWER_S + self.grace_s:
+        if attempt.established < math.inf and waited_s > self.most_wait_s(self.death(attempt), waited_s):
             return f"it ended as {attempt.end}, {waited_s:.3f} s after its game server died"
         return None
 
@@ -247,14 +263,16 @@ class Judge:
             return None
         for event in self.during(attempt):
             due = event.at + MOST_ANSWER_S
+            due += self.stalled_s(event.at, due) if self.is_even(event) else 0
             spans = attempt.established < event.at and due < min(attempt.ended, event.until)
             if self.is_even(event) and spans and self.stayed_put(attempt) and self.separates(event, attempt):
                 return f"it was cut off at {event.at:.3f} s, and not reset within 2 s"
         return None
 
     def answer(self, attempt):
-        waited_out_s = self.answer_owed_from(attempt) - attempt.first_sent
-        if answer_s(attempt) - waited_out_s > MOST_ANSWER_S + self.grace_s:
+        owed = self.answer_owed_from(attempt)
+        waited_s = answer_s(attempt) - (owed - attempt.first_sent)
+        if waited_s > self.most_wait_s(owed, waited_s):
             return f"neither accepted nor refused for {answer_s(attempt):.3f} s"
         return None
 

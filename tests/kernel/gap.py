@@ -9,7 +9,8 @@ import socket
 import time
 
 from harness import wait_until
-from running_clock import Stopwatch
+from running_clock import Stopwatch, worst_added_s
+from stalls import Span
 
 PORT = 7000
 PLAYERS_SITE = 0
@@ -42,8 +43,12 @@ def topology(gap_ms, rtt_ms, nudge, site_rtt_ms=SITE_RTT_MS):
 @dataclasses.dataclass
 class End:
     connection: socket.socket
-    delays_s: list = dataclasses.field(default_factory=list)  # Of each message that it received.
+    waits: list[Span] = dataclasses.field(default_factory=list)  # Of each message that it received.
     error: OSError | None = None
+
+    @property
+    def delays_s(self) -> list[float]:
+        return [ended - began for began, ended in self.waits]
 
     @property
     def added_delay_s(self):
@@ -59,6 +64,11 @@ class Match:
     @property
     def added_delay_s(self):
         return max(self.client.added_delay_s, self.server.added_delay_s)
+
+
+def worst_net_delay_s(matches: list[Match], stood_s: float) -> float:
+    ends = [end for match in matches for end in (match.client, match.server)]
+    return max(worst_added_s(end.waits, stood_s) for end in ends if end.waits)
 
 
 class Arena:
@@ -142,7 +152,7 @@ async def talk(end, moments):
     sender = asyncio.create_task(send())
     try:
         while line := await reader.readline():
-            end.delays_s.append(time.monotonic() - float(line))
+            end.waits.append((float(line), time.monotonic()))
         await sender
     except OSError as error:
         end.error = error

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import ctypes
+import fcntl
 import itertools
 import json
 import os
@@ -15,9 +16,11 @@ import subprocess
 import sys
 import time
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
 from running_clock import Stopwatch, rest, running_time
+from stalls import STRICT
 
 HERE = Path(__file__).parent
 PROGRAM = os.environ.get("FLOWFABRIC", str(HERE.parent.parent / "build" / "flowfabric"))
@@ -188,10 +191,23 @@ class Lab:
         self.do("agent_restart", site=site, backend=number, restart_after_ms=for_ms)
 
         def has_gone() -> bool:
-            device = self.run(f"backend {site} {number}", "ip", "link", "show", TUN)
-            return "NO-CARRIER" in device or not old.issuperset(processes_that_mention(config))
+            return self.has_no_agent(site, number) or not old.issuperset(processes_that_mention(config))
 
         wait_until(has_gone, "the agent is away")
+
+    @contextlib.contextmanager
+    def agent_away(self, site: int, number: int, for_ms: int) -> Iterator[None]:
+        """With STRICT=1, a lease on its configuration holds the successor up until the block has ended."""
+        with Path(self.backend(site, number)["config"]).open() as config:
+            if STRICT:
+                fcntl.fcntl(config, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
+                fcntl.fcntl(config, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            self.take_agent_away(site, number, for_ms)
+            yield
+            assert not STRICT or self.has_no_agent(site, number)
+
+    def has_no_agent(self, site: int, number: int) -> bool:
+        return "NO-CARRIER" in self.run(f"backend {site} {number}", "ip", "link", "show", TUN)
 
     def forwarder_statuses(self, site):
         return [self.status(node) for node in self.info["forwarders"] if node["site"] == site]
@@ -261,12 +277,13 @@ class Lab:
 class BgpLab(Lab):
     """Its BFD waits for 3 s. With the shipped 150 ms, each hitch of the machine would end every BGP session.
 
-    A site that goes down has the shipped setting by then.
+    A site that goes down has the shipped setting by then. With STRICT=1 every site has it throughout.
     """
 
     def __init__(self, folder: Path, topology: str = TOPOLOGY) -> None:
         super().__init__(folder, "--bgp", topology=topology)
-        self.shipped = {file: file.read_text() for file in Path(self.info["bird"]).parent.glob("*.bird.conf")}
+        files = [] if STRICT else Path(self.info["bird"]).parent.glob("*.bird.conf")
+        self.shipped = {file: file.read_text() for file in files}
         for file, text in self.shipped.items():
             self.configure_bird(file, re.sub(r"multiplier \d+;", "multiplier 60;", text))
         wait_until(self.has_converged, "every session has outlasted that, or is back")

@@ -2,8 +2,8 @@
 
 A virtual machine's cores are taken away for a tenth of a second now and then. And all network namespaces
 share one lock on changes, which another lab's end can hold for half a second. A watcher visits each core in
-turn and takes that lock there. It knows nothing of the product, so a node that is late by itself gains
-no time.
+turn and takes that lock there. That is lenient: a node's own load, or its hold on the lock, stops the clock
+too. With STRICT=1 it stands only for the stalls of stalls.py.
 """
 
 import contextlib
@@ -14,6 +14,8 @@ import multiprocessing
 import os
 import time
 from collections.abc import Iterator
+
+from stalls import STRICT, DeadWatcherError, Span, stalls_so_far, watching_cores
 
 TUNGETIFF = 0x800454D2
 BETWEEN_VISITS_S = 0.002
@@ -27,7 +29,21 @@ stands_at = multiprocessing.RawValue("d", math.inf)  # Unless the watcher has ma
 
 
 def running_time() -> float:
+    if STRICT:
+        now = time.monotonic()
+        return now - stalls_so_far().during(0, now)
     return min(stands_at.value, time.monotonic() - lost_s.value)
+
+
+def excused_s(began: float, ended: float, stood_s: float) -> float:
+    """What to take off a wait: the stalls that it met, or leniently all that the clock stood in the test."""
+    return stalls_so_far().during(began, ended) if STRICT else stood_s
+
+
+def worst_added_s(waits: list[Span], stood_s: float) -> float:
+    """By how much the longest of a connection's waits exceeds its shortest, less what is excused."""
+    usual_s = min(ended - began for began, ended in waits)
+    return max(ended - began - excused_s(began, ended, stood_s) for began, ended in waits) - usual_s
 
 
 def watch(parent: int) -> None:
@@ -48,13 +64,19 @@ def watch(parent: int) -> None:
         last = now
 
 
-@contextlib.contextmanager
-def watching() -> Iterator[None]:
+def watching() -> contextlib.AbstractContextManager[None]:
     """Outside this, the clock never stands."""
+    return watching_cores() if STRICT else watching_leniently()
+
+
+@contextlib.contextmanager
+def watching_leniently() -> Iterator[None]:
     watcher = multiprocessing.get_context("fork").Process(target=watch, args=[os.getpid()])
     watcher.start()
     try:
         yield
+        if not watcher.is_alive():
+            raise DeadWatcherError
     finally:
         watcher.kill()
         watcher.join()
@@ -68,6 +90,9 @@ class Stopwatch:
 
     @property
     def running_s(self) -> float:
+        if STRICT:
+            now = time.monotonic()
+            return now - self.began_at - stalls_so_far().during(self.began_at, now)
         return running_time() - self.began_running_at
 
     @property

@@ -22,6 +22,7 @@ from harness import (
     wait_until,
 )
 from running_clock import Stopwatch, rest
+from stalls import STRICT
 
 LOST = 3
 ENET_PORT = 7001
@@ -72,9 +73,10 @@ def seen(tmp_path_factory: pytest.TempPathFactory) -> types.SimpleNamespace:
 
         lost_at, stopwatch = time.time(), Stopwatch()
         lab.do("site_down", site=LOST)
+        goodbye = unconnected.recvfrom(99)
+        goodbye_s = stopwatch.running_s
         enet.wait(30)
         enet_s, stood_s = time.time() - lost_at, stopwatch.stood_s
-        goodbye = unconnected.recvfrom(99)
         victim = late[0][0]
         player = "{}:{}".format(*victim.getsockname())
         with pytest.raises(ConnectionResetError):
@@ -86,6 +88,7 @@ def seen(tmp_path_factory: pytest.TempPathFactory) -> types.SimpleNamespace:
             lost_at=lost_at,
             sites=({site for _, site in early}, {site for _, site in late}),
             enet_s=enet_s,
+            goodbye_s=goodbye_s,
             stood_s=stood_s,
             goodbye=(goodbye[0], goodbye[1][:2]),
             service=(lab.info["vip6"], ECHO_PORT),
@@ -101,13 +104,15 @@ def test_drained_sites_keep_their_players_and_get_no_more(seen: types.SimpleName
 
 
 def test_an_enet_game_hears_that_its_server_is_gone(seen: types.SimpleNamespace) -> None:
-    """By itself it would wait for at least 5 s. The simulator judges the promised two."""
+    """By itself it would wait for at least 5 s."""
     print(f"ENet left after {seen.enet_s:.2f} s")
-    assert 1 < seen.enet_s <= 3 + seen.stood_s
+    assert 1 < seen.enet_s <= (2 if STRICT else 3) + seen.stood_s
 
 
 def test_a_silent_unconnected_socket_gets_the_goodbye(seen: types.SimpleNamespace) -> None:
     assert seen.goodbye == (ENET_DISCONNECT, seen.service)
+    print(f"the goodbye came after {seen.goodbye_s:.2f} s")
+    assert seen.goodbye_s <= (2 if STRICT else 3)
 
 
 def test_why_names_the_time_the_proof_and_the_server(seen: types.SimpleNamespace) -> None:

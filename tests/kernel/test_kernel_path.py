@@ -9,11 +9,13 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import TUN, Lab, assert_echoes, is_answered, read_greeting, wait_until
+from harness import TUN, Lab, assert_echoes, is_answered, processes_that_mention, read_greeting, wait_until
 from one_host import FORWARDER, HOST, both_ends, exchange, is_in_kernel, kernel_packets, one_host_lab, players
 from running_clock import Stopwatch
+from stalls import STRICT
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
+IN_KERNEL_WITHIN_S = 2 if STRICT else 20
 
 
 @pytest.fixture(scope="module")
@@ -41,7 +43,7 @@ def test_every_packet_of_an_open_connection_skips_both_processes(lab, place):
 
     with players(lab, place) as sockets:
         for player in sockets:
-            wait_until(lambda player=player: all_skip(player), "it stays in the kernel")
+            wait_until(lambda player=player: all_skip(player), "it stays in the kernel", IN_KERNEL_WITHIN_S)
 
 
 def test_a_download_goes_on_past_what_the_kernel_may_pass_alone(lab):
@@ -62,27 +64,41 @@ def udp_flow(lab, replies_only=False):
         yield server, client
 
 
-def assert_passes_until_the_lease_ends(sender, receiver):
-    """For a process that has just stopped."""
+def has_stopped(node: dict[str, str]) -> bool:
+    threads = [Path(f"/proc/{process}/task") for process in processes_that_mention(node["config"])]
+    with contextlib.suppress(OSError):  # One is just ending.
+        states = [stat.read_text().rpartition(") ")[2][0] for task in threads for stat in task.glob("*/stat")]
+        return set(states) <= set("TZX")
+    return False
+
+
+def assert_passes_until_the_lease_ends(
+    node: dict[str, str], sender: socket.socket, receiver: socket.socket
+) -> None:
+    """For a node that has just been told to stop. No stall can make a packet pass that was sent too late."""
     stopwatch = Stopwatch()
+    wait_until(lambda: has_stopped(node), "the node has stopped")
+    stopped_at = time.monotonic()
     heard = []
-    while (sent_at := time.monotonic() - stopwatch.began_at) < 1.1:
+    while (sent_at := time.monotonic() - stopped_at) < 1.1:
         sender.send(b"%f" % sent_at)
         with contextlib.suppress(ConnectionRefusedError):  # The verdict on a host that stays away.
             if select.select([receiver], [], [], 0.02)[0]:
                 heard.append(float(receiver.recv(100)))
-    print(f"the last passed after {max(heard):.3f} s")
-    assert 0.5 - stopwatch.stood_s < max(heard) <= 0.9 + stopwatch.stood_s
+    last_s = max(heard)
+    print(f"the last passed after {last_s:.3f} s")
+    assert last_s + stopped_at - stopwatch.began_at > 0.5 - stopwatch.stood_s
+    assert last_s <= 0.9
 
 
 def test_a_frozen_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
     with udp_flow(lab) as (server, client), lab.frozen(lab.backend(1, 0)):
-        assert_passes_until_the_lease_ends(server, client)
+        assert_passes_until_the_lease_ends(lab.backend(1, 0), server, client)
 
 
 def test_a_frozen_forwarders_kernel_tunnels_only_until_the_lease_ends(lab):
     with udp_flow(lab) as (server, client), lab.frozen(lab.info["forwarders"][0]):
-        assert_passes_until_the_lease_ends(client, server)
+        assert_passes_until_the_lease_ends(lab.info["forwarders"][0], client, server)
 
 
 def test_a_killed_agents_successor_knows_its_busy_connections(lab):
@@ -114,10 +130,10 @@ def test_a_servers_reset_outlasts_its_agents_restart(lab: Lab) -> None:
             client.send(b"unread")  # So that the close is a RST.
             pairs.append((client, server))
         time.sleep(1.5)
-        lab.take_agent_away(1, 0, for_ms=500)
-        for _, server in pairs:
-            server.send(b"kicked")  # The kernel passes this, unknown to the table.
-            server.close()
+        with lab.agent_away(1, 0, for_ms=500):
+            for _, server in pairs:
+                server.send(b"kicked")  # The kernel passes this, unknown to the table.
+                server.close()
         for client, _ in pairs:
             closing = select.poll()
             closing.register(client, select.POLLRDHUP)
@@ -137,9 +153,9 @@ def test_so_does_that_of_a_connection_which_the_table_takes_for_unused(lab: Lab)
             client.send(b"login")
             servers.append(listener.accept()[0])
             servers[-1].recv(1)  # Not all, so that the close is a RST.
-        lab.take_agent_away(1, 0, for_ms=500)
-        for server in servers:
-            server.close()
+        with lab.agent_away(1, 0, for_ms=500):
+            for server in servers:
+                server.close()
         for client in clients:
             with pytest.raises(ConnectionResetError):
                 client.recv(1)
@@ -277,4 +293,4 @@ def test_a_dead_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
     """It comes last, since the host stays away."""
     with udp_flow(lab, replies_only=True) as (server, client):
         lab.do("agent_restart", site=1, backend=0, restart_after_ms=60_000)
-        assert_passes_until_the_lease_ends(server, client)
+        assert_passes_until_the_lease_ends(lab.backend(1, 0), server, client)

@@ -7,9 +7,10 @@ import time
 from pathlib import Path
 
 import pytest
-from gap import FAMILIES, PLACES, PLAYERS_SITE, PORT, Arena, topology
+from gap import FAMILIES, PLACES, PLAYERS_SITE, PORT, Arena, topology, worst_net_delay_s
 from harness import Lab, receive_exactly
-from running_clock import Stopwatch, rest
+from running_clock import Stopwatch, excused_s, rest
+from stalls import STRICT
 
 GAP_MS = 700
 RTT_MS = 20
@@ -35,7 +36,10 @@ def test_a_slow_router_costs_under_a_second_only_with_the_nudge(tmp_path, nudge)
     worst_s = max(match.added_delay_s for match in matches)
     print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
     assert worst_s > GAP_MS / 1000
-    assert worst_s <= 1.05 + stood_s if nudge else worst_s > 1.05 - stood_s
+    if nudge:
+        assert worst_net_delay_s(matches, stood_s) <= (1 if STRICT else 1.05)
+    else:
+        assert worst_s > 1.05 - (0 if STRICT else stood_s)
 
 
 class SoftError(Exception):
@@ -88,7 +92,8 @@ def test_both_ends_go_on_soon_after_a_slow_restart_of_the_agent(tmp_path):
     assert [match for match in matches if match.client.error or match.server.error] == []
     worst_s = max(match.added_delay_s for match in matches)
     print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
-    assert 0.6 < worst_s <= 1.5 + stood_s
+    assert worst_s > 0.6
+    assert worst_net_delay_s(matches, stood_s) <= (1 if STRICT else 1.5)
 
 
 def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> None:
@@ -140,8 +145,8 @@ def delay_of_a_young_far_connection(tmp_path: Path, gap_ms: int) -> float:
             assert receive_exactly(match.server.connection, 2) == b"12"
         added_s, stood_s = time.monotonic() - due, stopwatch.stood_s
     print(f"added delay: {added_s:.3f} s, and {control_s:.3f} s with one write; {stood_s=:.3f}")
-    assert 0.3 < control_s <= 1 + stood_s
-    return added_s - stood_s
+    assert 0.3 < control_s <= 1 + excused_s(began, due + control_s, stood_s)
+    return added_s - excused_s(began, due + added_s, stood_s)
 
 
 def test_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:

@@ -168,11 +168,12 @@ def test_a_server_sees_no_error_while_its_agent_is_away(lab, family):
             # The TCP server's goes last, since it must be away for what follows.
             last = (server["site"], server["number"])
             hosts = [*({tuple(json.loads(before).values())[:2]} - {last}), last]
-            for host in hosts:
+            for host in hosts[:-1]:
                 lab.take_agent_away(*host, for_ms=500)
-            for _ in range(10):
-                sender.send(b"state")
-                time.sleep(0.01)
+            with lab.agent_away(*last, for_ms=500):
+                for _ in range(10):
+                    sender.send(b"state")
+                    time.sleep(0.01)
         assert_echoes(tcp, 100_000)
         for host in hosts:
             lab.wait_for_agent(*host)

@@ -14,8 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from containers import start_container
 from harness import BACKENDS, ECHO_PORT, SITES, TOPOLOGY, BgpLab, Lab, read_greeting
-from running_clock import Stopwatch
+from running_clock import Stopwatch, excused_s, worst_added_s
 from source_checks import at_switch, no_anycast_source
+from stalls import Span
 
 LOST_SITE = 1
 PER_KIND = 40  # The chance that some kind has no connection to the lost site is under 1 in 10,000.
@@ -28,7 +29,7 @@ class Player:
     kind: tuple
     connection: socket.socket
     server: dict
-    round_trips_s: list = dataclasses.field(default_factory=list)
+    round_trips: list[Span] = dataclasses.field(default_factory=list)
     reset_at: float | None = None
 
 
@@ -57,7 +58,7 @@ async def play(player, over):
         while (line := await reader.readline()) != b"end\n":
             began = sent_at.get_nowait()
             assert float(line) == began
-            player.round_trips_s.append(time.monotonic() - began)
+            player.round_trips.append((began, time.monotonic()))
     except ConnectionResetError:
         player.reset_at = time.monotonic()
     sender.cancel()
@@ -65,14 +66,14 @@ async def play(player, over):
 
 
 async def arrive(connection, address, after_s):
-    """How long a new connection waits to be greeted or refused."""
+    """From when to when a new connection waits to be greeted or refused."""
     await asyncio.sleep(after_s)
     connection.setblocking(False)
     loop, began = asyncio.get_running_loop(), time.monotonic()
     with contextlib.suppress(ConnectionError):
         await loop.sock_connect(connection, (address, ECHO_PORT))
         assert await loop.sock_recv(connection, 1)
-    return time.monotonic() - began
+    return began, time.monotonic()
 
 
 def kernel_packets(lab, role):
@@ -143,11 +144,11 @@ def loss(request, tmp_path_factory):
         assert carried > len(players) // 10, "the site that is to be lost must be carrying players"
         newcomers = [lab.open(family) for family in [socket.AF_INET, socket.AF_INET6] * 30]
         stopwatch = Stopwatch()
-        lost_at, waits_s = asyncio.run(lose_site(lab, players, newcomers, captures))
+        lost_at, waits = asyncio.run(lose_site(lab, players, newcomers, captures))
         stood_s = stopwatch.stood_s
         for role in ["backends", "forwarders"] if has_bgp else ["backends"]:
             assert kernel_packets(lab, role) > len(players), "the kernel must be carrying players"
-    return players, lost_at, captures, waits_s, stood_s
+    return players, lost_at, captures, waits, stood_s
 
 
 def test_connections_whose_server_lives_go_on_within_a_second(loss):
@@ -155,9 +156,10 @@ def test_connections_whose_server_lives_go_on_within_a_second(loss):
     survivors = [player for player in players if player.server["site"] != LOST_SITE]
     assert {(p.kind, p.server["number"]) for p in survivors} == set(itertools.product(KINDS, [0, 1]))
     assert [player for player in survivors if player.reset_at] == []
-    added_s = [max(p.round_trips_s) - min(p.round_trips_s) for p in survivors if p.round_trips_s]
+    trips_s = [[ended - began for began, ended in player.round_trips] for player in survivors]
+    added_s = [max(own_s) - min(own_s) for own_s in trips_s if own_s]
     print(f"worst added delay: {max(added_s):.3f} s; the machine stood for {stood_s:.3f} s")
-    assert max(added_s) <= 1 + stood_s
+    assert max(worst_added_s(p.round_trips, stood_s) for p in survivors if p.round_trips) <= 1
     assert max(added_s) > 0.05, "the loss must have been felt"
 
 
@@ -168,13 +170,14 @@ def test_connections_whose_server_died_are_reset_within_two_seconds(loss):
     assert [player.kind for player in doomed if not player.reset_at] == []
     resets_s = [player.reset_at - lost_at for player in doomed]
     print(f"resets: {min(resets_s):.3f} to {max(resets_s):.3f} s")
-    assert 0 < min(resets_s) <= max(resets_s) <= 2 + stood_s
+    assert min(resets_s) > 0
+    assert max(reset_s - excused_s(lost_at, lost_at + reset_s, stood_s) for reset_s in resets_s) <= 2
 
 
 def test_new_connections_are_answered_within_two_seconds(loss):
-    *_, waits_s, stood_s = loss
-    print(f"slowest answer: {max(waits_s):.3f} s")
-    assert max(waits_s) <= 2 + stood_s
+    *_, waits, stood_s = loss
+    print(f"slowest answer: {max(ended - began for began, ended in waits):.3f} s")
+    assert max(ended - began - excused_s(began, ended, stood_s) for began, ended in waits) <= 2
 
 
 def test_each_connection_was_captured_on_its_own_host_only(loss):

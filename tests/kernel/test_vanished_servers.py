@@ -49,11 +49,11 @@ def link_away(lab: Lab, is_noticed: bool = True) -> Iterator[None]:
         shell(lab, "ip link set box master docker0")
 
 
-def count_told(
+def times_told(
     players: list[socket.socket], seconds: float, clock: Callable[[], float] = running_time
-) -> int:
+) -> list[float]:
     """Each sends until it has an error."""
-    untold, deadline = set(players), clock() + seconds
+    untold, deadline, times = set(players), clock() + seconds, []
     while untold and clock() < deadline:
         for player in list(untold):
             try:
@@ -62,8 +62,13 @@ def count_told(
                     player.recv(100)
             except ConnectionRefusedError:
                 untold.remove(player)
+                times.append(time.monotonic())
         time.sleep(0.05)
-    return len(players) - len(untold)
+    return times
+
+
+def count_told(players: list[socket.socket], seconds: float) -> int:
+    return len(times_told(players, seconds))
 
 
 def wait_for_container(lab: Lab) -> None:
@@ -83,13 +88,15 @@ def test_a_link_that_is_away_for_a_second_ends_no_flow(lab: Lab) -> None:
         read_greeting(tcp)
         assert_go_on(players)
         for _ in range(2):
+            linked_at = time.monotonic()
             with link_away(lab):
                 left_at = time.monotonic()
-                told = count_told(players, 0.9, time.monotonic)
+                told = times_told(players, 0.9, time.monotonic)
             away_s = time.monotonic() - left_at
-            if told + count_told(players, 3) > 0:
+            if told := told + times_told(players, 3):
                 # The machine may have held the link's return up, until the agent was right to give up.
                 assert away_s > 1.2
+                assert min(told) - linked_at > 1.2
                 return
         assert_go_on([*players, tcp])
 

@@ -4,3 +4,5 @@ target_compile_definitions(test_linux_tcp PRIVATE SOURCE_DIR="${PROJECT_SOURCE_D
 # Of the live scripts, only those in which no timer of the kernel's is near.
 gtest_discover_tests(test_linux_tcp DISCOVERY_MODE PRE_TEST PROPERTIES LABELS kernel
                      TEST_FILTER "Tun.*:Recorded/*:*.OnlyTheRightAckRefuses/*:*.UnreachableEndsAnAttempt/*")
+add_test(NAME linux_tcp.live CONFIGURATIONS strict COMMAND test_linux_tcp --gtest_filter=Live/*)
+has_strict_form(linux_tcp.live)

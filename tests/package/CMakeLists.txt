@@ -6,3 +6,4 @@ set_property(TEST package APPEND PROPERTY ENVIRONMENT PYTHONPATH=${PROJECT_SOURC
 add_test(NAME kernel.deployment COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_deployment.py)
 set_tests_properties(kernel.deployment PROPERTIES LABELS kernel PROCESSORS ${fabric_cores} TIMEOUT 300
                                                   COST 30 ENVIRONMENT BUILD_DIR=${PROJECT_BINARY_DIR})
+has_strict_form(package kernel.deployment)

@@ -13,6 +13,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from stalls import STRICT
+
 SITES = {"ams": "10.1.0", "fra": "10.2.0", "lon": "10.3.0"}
 ANYCAST = "198.51.100.1"
 CLONE_NEWNET = 0x40000000
@@ -218,7 +220,9 @@ class Deployment:
 
     def start_bird(self, machine, role, text):
         """BFD waits 3 s until a site is to be cut, or a stall of this machine would end every session."""
-        machine.write("/run/shipped.conf", self.shipped_bird(role).replace("multiplier 3;", "multiplier 60;"))
+        shipped = self.shipped_bird(role)
+        patient = shipped.replace("multiplier 3;", "multiplier 60;")
+        machine.write("/run/shipped.conf", shipped if STRICT else patient)
         machine.write("/run/bird.conf", text)
         machine.start("bird -f -g bird -c /run/bird.conf -s /run/bird.ctl")
 

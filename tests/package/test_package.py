@@ -8,7 +8,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from real_time import STATUS_OF, failures_in, verdict_of_twin
+from real_time import STATUS_OF, failures_of_run, verdict_of_twin
+from stalls import watching_if_strict
 
 ROLES = ["forwarder", "agent"]
 
@@ -132,9 +133,10 @@ def test_a_drill_runs_from_it(program, tmp_path):
         ]
     """)
     assert verdict_of_twin(tmp_path / "drill.toml") in {"held", "excused"}
-    command = [program, "drill", "drill.toml", "--report", "report.json"]
-    status = subprocess.run(command, cwd=tmp_path, check=False).returncode
-    report = json.loads((tmp_path / "report.json").read_text())
+    command = [program, "drill", "drill.toml", "--report", "report.json", "--history", "history"]
+    with watching_if_strict():
+        status = subprocess.run(command, cwd=tmp_path, check=False).returncode
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert not failures_of_run(report, {}, tmp_path / "history")
     assert status == STATUS_OF[report["verdict"]]
-    assert not failures_in(report, {})
     assert report["connections"]["moved_survived"] > 0
