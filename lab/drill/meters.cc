@@ -56,6 +56,7 @@ void read_nodes(Fleet& fleet, Measurements& measured) {
     measured.votes_left += reading.status.value("votes", uint64_t{0});
     measured.holds_left += reading.status.value("holds", uint64_t{0});
   }
+  measured.refusals_in_overload = fleet.monitor().refusals_in_overload();
   measured.unfinished_chores = fleet.unfinished_chores();
 }
 

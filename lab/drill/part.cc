@@ -47,7 +47,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFigures, count, cores, busy_cores, bus
                                    start_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, forwarders, agents, etcd, lab_cpu_s, wide_area_bytes, relay,
                                    events, worst_event_lateness, longest_catch_up, unfinished_chores,
-                                   unseen_faults, votes_left, holds_left, machines, void_reason)
+                                   unseen_faults, votes_left, holds_left, refusals_in_overload, machines,
+                                   void_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Part, run, seed, scale, machine, machines, dark_machines, tally,
                                    measurements)
 
@@ -96,6 +97,7 @@ void add(Measurements& sum, const Measurements& other) {
   if (sum.void_reason.empty()) sum.void_reason = other.void_reason;
   sum.votes_left += other.votes_left;
   sum.holds_left += other.holds_left;
+  sum.refusals_in_overload += other.refusals_in_overload;
 }
 
 }  // namespace

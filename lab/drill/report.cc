@@ -62,18 +62,16 @@ Duration length_of(const std::vector<Gap>& gaps) {
   return length;
 }
 
-// Only a forwarder knows that it was overloaded, so its word is taken for as many refusals as it counted.
-uint64_t wrong_refusals(const Json& figures, const Json& forwarders) {
+uint64_t wrong_refusals(const Json& figures, const Measurements& m) {
   const uint64_t needless = figures.at("connections").at("refused_needlessly");
-  const uint64_t busy = forwarders.at("refused_connections").at("busy");
-  return needless - std::min(needless, busy);
+  return needless - std::min(needless, m.refusals_in_overload);
 }
 
 Json figures_of(Json figures, const Series& series, const Measurements& m) {
   const Json agents = counters_of(m.agents);
   figures["stray_packets"] = agents.at("dropped_packets").at("stray");
   const Json forwarders = counters_of(m.forwarders);
-  figures["wrong_refusals"] = wrong_refusals(figures, forwarders);
+  figures["wrong_refusals"] = wrong_refusals(figures, m);
   figures["net_delay_ms"] = {{"max", to_ms(worst_net_delay(series.worst_delays, m.standstills))}};
   figures["catch_up_ms"] = {{"max", to_ms(m.longest_catch_up)}};
   figures["cost"] = cost_of(m);

@@ -43,6 +43,7 @@ struct Measurements {
   // In the tables of the nodes that run at the end.
   uint64_t votes_left = 0;
   uint64_t holds_left = 0;
+  uint64_t refusals_in_overload = 0;  // See lab/fleet/overloads.h.
   MachineFigures machines;
   std::string void_reason;       // One machine's own, which the sum of many would hide.
   std::vector<Gap> standstills;  // Since the first connection. A drill on several machines knows none.

@@ -60,18 +60,22 @@ void Monitor::refresh(size_t node) {
   Node& known = nodes_[node];
   const Processes::Id process = known.watched.process;
   const uint32_t run = processes_.runs(process);
-  const uint64_t rss_bytes = processes_.usage(process).rss_bytes;
+  const Usage usage = processes_.usage(process);
+  const Time used_at = clock_now();
   auto status = processes_.is_running(process)
                     ? request_json(known.watched.admin, "/status", kTimeout, nullptr, known.watched.token)
                     : std::nullopt;
 
   const std::scoped_lock lock(mutex_);
-  known.peak_rss_bytes = std::max(known.peak_rss_bytes, rss_bytes);
+  known.peak_rss_bytes = std::max(known.peak_rss_bytes, usage.rss_bytes);
   if (!status || run != processes_.runs(process)) return;
   CounterTotals& counters = known.counters_by_run[run];
   // Two threads' answers may arrive out of order.
   for (const auto& [name, count] : flatten((*status)["counters"]))
     counters[name] = std::max(counters[name], count);
+  uint64_t busy = 0;
+  for (auto& [each, counted] : known.counters_by_run) busy += counted["refused_connections.busy"];
+  overloads_.note(node, used_at, usage.cpu_s + usage.waited_s, busy);
   if (known.behind_since && run == known.last_run) {
     const bool is_forwarder = status->contains("seats");
     if (is_forwarder)
@@ -80,6 +84,11 @@ void Monitor::refresh(size_t node) {
   }
   status->erase("counters");
   known.status = *std::move(status);
+}
+
+uint64_t Monitor::refusals_in_overload() const {
+  const std::scoped_lock lock(mutex_);
+  return overloads_.excused_refusals();
 }
 
 void Monitor::hurry(size_t node) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/fleet/layout.h"
+#include "lab/fleet/overloads.h"
 #include "lab/fleet/processes.h"
 
 namespace ff::lab {
@@ -38,6 +39,7 @@ class Monitor {
   // Has them read next, without waiting.
   void hurry(size_t node);
   void forget_peaks();
+  uint64_t refusals_in_overload() const;
 
  private:
   struct Node {
@@ -57,6 +59,7 @@ class Monitor {
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;
   std::vector<size_t> hurried_;
+  Overloads overloads_;
   bool follows_starts_ = false;
 
   std::jthread thread_;

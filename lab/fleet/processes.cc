@@ -194,7 +194,7 @@ Usage Processes::usage(Id id) const {
   if (pid == 0) return {.cpu_s = child.ended_cpu_s};
   const double cpu_s = child.ended_cpu_s + cpu_seconds(pid);
   lock.unlock();
-  return {cpu_s, resident_bytes(pid)};
+  return {cpu_s, resident_bytes(pid), seconds_waited(pid)};
 }
 
 std::vector<Processes::Exit> Processes::take_exits() {

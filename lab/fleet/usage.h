@@ -1,4 +1,4 @@
-// What a running process has used. Both are 0 for one that is gone.
+// What a running process has used. All are 0 for one that is gone.
 #pragma once
 
 #include <fmt/format.h>
@@ -15,6 +15,14 @@ inline double cpu_seconds(pid_t pid) {
   timespec used{};
   if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &used) != 0) return 0;
   return static_cast<double>(used.tv_sec) + (static_cast<double>(used.tv_nsec) / 1e9);
+}
+
+// For a core, by its first thread.
+inline double seconds_waited(pid_t pid) {
+  double ran_ns = 0;
+  double waited_ns = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> ran_ns >> waited_ns;
+  return waited_ns / 1e9;
 }
 
 inline uint64_t resident_bytes(pid_t pid) {

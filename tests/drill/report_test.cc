@@ -54,9 +54,10 @@ TEST(Report, ANeedlessRefusalBreaksItUnlessAForwarderWasOverloaded) {
   Outcome outcome{blank_figures()};
   outcome.figures["connections"]["refused_needlessly"] = 5;
   Measurements measurements;
-  measurements.forwarders.counters["refused_connections.busy"] = 4;
-  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "broken");
   measurements.forwarders.counters["refused_connections.busy"] = 5;
+  measurements.refusals_in_overload = 4;
+  EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "broken");
+  measurements.refusals_in_overload = 5;
   EXPECT_EQ(report_of("", outcome, measurements)["verdict"], "held");
 }
 
