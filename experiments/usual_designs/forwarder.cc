@@ -146,6 +146,8 @@ bool Forwarder::in_large_fabric() const { return false; }
 
 void Forwarder::on_overload() {}
 
+void Forwarder::on_backlog() {}
+
 ForwarderStatus Forwarder::status() const {
   const Node& node = parts_->node;
   const Membership& membership = *node.peers.membership();

@@ -83,6 +83,15 @@ void Process::resume() {
   run_tick();
 }
 
+void Process::starve(Duration waits, Duration runs, Time end) {
+  if (world_.now() + waits > end) return;
+  pause();
+  world_.timeline.after(waits, [=, this] {
+    resume();
+    world_.timeline.after(runs, [=, this] { starve(waits, runs, end); });
+  });
+}
+
 void Process::resume_watch() {
   --watch_stalls_;
   feed_membership(world_.etcd.view(node_.site));

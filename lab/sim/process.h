@@ -19,6 +19,8 @@ class Process {
   void power_on() { restart(); }
   void pause() { ++pauses_; }
   void resume();
+  // Until `end`, it runs for a moment after each wait.
+  void starve(Duration waits, Duration runs, Time end);
   // The whole machine pauses, with its kernel.
   void freeze() {
     ++freezes_;

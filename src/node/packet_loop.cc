@@ -134,6 +134,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* an
     const bool drained = read_inputs(node);
     const Time now = clock_now();
     if (queues_.is_overloaded(fabric_, drained, now)) node.on_overload();
+    if (queues_.has_dropped(now) || backlog_.wait(now) > kSuspectAfter) node.on_backlog();
     const std::optional<Time> next = node.tick(now);
     flush();
     if (!next) return End::kByItself;
@@ -213,13 +214,13 @@ void PacketLoop::flush() {
 }
 
 void PacketLoop::receive_datagrams(Time now) {
-  for (const std::span<const Datagram> batch : {fabric_.receive(), former_.receive(now)}) {
-    for (const Datagram& datagram : batch) {
-      ReplyProbe::note_sender(datagram.bytes, datagram.from.address);
-      // A network card may have joined a knock to the datagram before it.
-      if (datagram.bytes.size() != kKnockBytes) unread_.add(datagram.bytes);
-    }
-  }
+  const auto take = [this](const Datagram& datagram) {
+    ReplyProbe::note_sender(datagram.bytes, datagram.from.address);
+    // A network card may have joined a knock to the datagram before it.
+    if (datagram.bytes.size() != kKnockBytes) unread_.add(datagram.bytes);
+  };
+  backlog_.receive(fabric_, now, take);
+  std::ranges::for_each(former_.receive(now), take);
 }
 
 void PacketLoop::read_datagrams(Reader& reader) {
@@ -254,7 +255,7 @@ bool PacketLoop::read_inputs(Reader& reader) {
 }
 
 ControlPlane::SocketDrops PacketLoop::drops() const {
-  return {fabric_.receive_drops() + fabric_.send_drops(), link_.drops()};
+  return {fabric_.receive_drops() + fabric_.send_drops() + backlog_.drops(), link_.drops()};
 }
 
 void PacketLoop::report_drops(Time now) {

@@ -10,6 +10,7 @@
 #include "io/poller.h"
 #include "io/signals.h"
 #include "io/udp_socket.h"
+#include "node/backlog.h"
 #include "node/former_address.h"
 #include "node/handover.h"
 #include "node/links.h"
@@ -52,6 +53,8 @@ class PacketLoop {
     virtual void on_stop(Time now) = 0;
     // Packets for it may have been dropped, or have waited long.
     virtual void on_overload() {}
+    // That is true of its fabric datagrams.
+    virtual void on_backlog() {}
     // Returns when to be called again, or nothing to end the loop.
     virtual std::optional<Time> tick(Time now) = 0;
     virtual bool in_large_fabric() const = 0;
@@ -112,6 +115,7 @@ class PacketLoop {
   absl::flat_hash_set<Endpoint> knocked_;  // In this pass.
   bool has_urgent_ = false;                // Among the datagrams that are queued.
   UnreadDatagrams unread_;
+  Backlog backlog_;
   Link& link_;
   Inheritance& inheritance_;
   Duration batch_;

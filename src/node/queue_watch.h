@@ -17,12 +17,16 @@ class QueueWatch {
     if (now < counted_at_ + kBeat) return stands;
     counted_at_ = now;
     const uint64_t drops = socket.receive_drops();
-    return std::exchange(drops_, drops) != drops || stands;
+    if (std::exchange(drops_, drops) != drops) dropped_at_ = now;
+    return has_dropped(now) || stands;
   }
+  // Whether the call with this time found the first sign.
+  bool has_dropped(Time now) const { return dropped_at_ == now; }
 
  private:
   Time emptied_at_{};
   Time counted_at_{};
+  Time dropped_at_{};
   uint64_t drops_ = 0;
 };
 

@@ -162,6 +162,20 @@ TEST_F(NudgerTest, ALostSitesClientsAreNudgedLateInTheSecondAndNotForLong) {
   EXPECT_LT(sent_.back().at - lost, 1600ms);
 }
 
+TEST_F(NudgerTest, TheEndOfAShortageUndoesBothEndsWholeBackOff) {
+  connect(1, 2);
+  for (const Time end = node_.now() + 40s; node_.now() < end; run_for(kBeat)) {
+    node_.clocks.note_lateness(kBeat);
+    node_.clocks.note_backlog();
+  }
+  EXPECT_THAT(sent_, IsEmpty());
+  while (node_.clocks.starved()) node_.clocks.note_lateness({});
+  run_for(200ms);
+  constexpr int kDoublings = 7;  // Of 200 ms, in 40 s.
+  for (const Direction direction : {Direction::kToClient, Direction::kToServer})
+    EXPECT_GE(std::ranges::count(sent_, direction, &Sent::direction), kDoublings);
+}
+
 TEST_F(NudgerTest, AClientThatIsHeardAgainIsLeftAlone) {
   Hold& hold = connect(1, 2);
   set_site(1, Contact::kSuspect);

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -31,25 +30,6 @@ TEST(Order, HoldsThroughAnAgentsPause) {
   }
   EXPECT_EQ(std::ranges::count(latest | std::views::values, 75), kFlows);
   EXPECT_EQ(overtaken, 0);
-}
-
-// As when it has waited in a starved agent's socket. TCP would take its time-out from that round trip.
-TEST(KnownIssueStaleQueue, AnAgentDeliversNoPacketThatIsSecondsOld) {
-  WiredFabric fabric;
-  const Owned packet = udp_packet(flow_from(1, Protocol::kUdp));
-  fabric.from_player(1, packet);
-  fabric.run_for(1s);
-  const auto first = static_cast<ptrdiff_t>(fabric.tapped.size());
-  fabric.frozen = {4, 5, 6};
-  fabric.from_player(1, packet);
-  fabric.run_for(20ms);
-  fabric.frozen.clear();
-  const std::vector queued(fabric.tapped.begin() + first, fabric.tapped.end());
-  fabric.run_for(kMargin);
-  fabric.to_servers.clear();
-  for (const WiredFabric::Sent& sent : queued) fabric.deliver(sent.to, sent.bytes);
-  fabric.run_for(10ms);
-  expect_known_issue("old packet", [&] { EXPECT_TRUE(fabric.to_servers.empty()) << "an old packet came"; });
 }
 
 }  // namespace

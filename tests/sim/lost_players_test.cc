@@ -25,21 +25,6 @@ struct ServedAfar : Steered {
   }
 };
 
-TEST(KnownIssueResets, AStalledAgentKeepsItsPlayersThoughItsSiteLosesItsForwarders) {
-  const auto reset_by_a_stall = [](bool has_forwarder) {
-    ServedAfar stage;
-    stage.world.findings.collect();
-    stage.host().pause();
-    stage.run_for(500ms);
-    if (!has_forwarder) stage.forwarder(2, 0).power_off();
-    stage.run_for(4s);
-    return stage.reset();
-  };
-  EXPECT_EQ(reset_by_a_stall(true), 0);
-  const ptrdiff_t reset = reset_by_a_stall(false);
-  expect_known_issue("were reset", [&] { EXPECT_EQ(reset, 0) << "were reset"; });
-}
-
 TEST(KnownIssueHangs, ASilentClientOfARebootedHostIsResetThoughItsLinkLosesFiveMilliseconds) {
   const auto left_open = [](bool reboots) {
     ServedAfar stage(std::nullopt);

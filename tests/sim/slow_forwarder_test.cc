@@ -1,6 +1,4 @@
 // One forwarder is short of CPU while a host or a site dies.
-#include "tests/known_issue.h"
-#include "tests/sim/starving.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -19,25 +17,96 @@ TEST(ASlowForwarder, StillTellsALostSitesSilentUdpClients) {
   ASSERT_GT(still_open(stage), 40);
   stage.darken(0);
   stage.run_for(900ms);
-  starve(stage, stage.forwarder(1, 0), 80ms, stage.world.now() + 4s, 10ms);
+  stage.forwarder(1, 0).starve(80ms, 10ms, stage.world.now() + 4s);
   stage.run_for(7s);
   EXPECT_EQ(still_open(stage), 0);
 }
 
-// Its clock crawls, and its word overrules that of the site's two other monitors.
-TEST(KnownIssueSlowMonitor, HidesNoHostsDeath) {
-  Steered stage(punctual_plan({1, 3, 1}, /*udp=*/0, 100ms, Kind::kMixed));
-  stage.place_in(1);
-  stage.stay_at(2, {});
-  stage.players.connect_newcomers(48, std::nullopt);
-  stage.run_for(1s);
-  starve(stage, stage.forwarder(1, 0), 70ms, stage.world.now() + 30s, 10ms);
-  stage.run_for(2s);
+struct Share {
+  Duration waits;
+  Duration runs;
+};
+
+// The servers are in site 1, and the clients at site 2. Half of them send, and half are silent.
+struct BesideASlowOne : Steered {
+  BesideASlowOne(const std::vector<size_t>& forwarders, SiteId slow_site, Share share)
+      : Steered(punctual_plan(forwarders, /*udp=*/0, 100ms, Kind::kMixed)) {
+    place_in(1);
+    stay_at(2, {});
+    players.connect_newcomers(48, std::nullopt);
+    players.connect_newcomers(48);
+    run_for(1s);
+    forwarder(slow_site, 0).starve(share.waits, share.runs, world.now() + 30s);
+    run_for(2s);
+    EXPECT_GT(still_open(*this), 80);
+  }
+
+  int64_t ms_until_all_end() {
+    const Time began = world.now();
+    world.timeline.run_until([&] { return still_open(*this) == 0; }, 20s);
+    return (world.now() - began) / 1ms;
+  }
+};
+
+using ASlowMonitor = testing::TestWithParam<Share>;
+INSTANTIATE_TEST_SUITE_P(Runs, ASlowMonitor,
+                         testing::Values(Share{70ms, 30ms}, Share{70ms, 10ms}, Share{95ms, 5ms},
+                                         Share{170ms, 5ms}, Share{210ms, 40ms}, Share{300ms, 5ms},
+                                         Share{700ms, 300ms}),
+                         [](const auto& one) {
+                           return std::to_string(one.param.runs / 1ms) + "msIn" +
+                                  std::to_string((one.param.waits + one.param.runs) / 1ms);
+                         });
+
+TEST_P(ASlowMonitor, HidesNoHostsDeath) {
+  for (const size_t monitors : {3, 2}) {
+    BesideASlowOne stage({1, monitors, 1}, 1, GetParam());
+    stage.hosts_of(1).front()->power_off();
+    EXPECT_LE(stage.ms_until_all_end(), kAnswerDue / 1ms) << monitors;
+  }
+}
+
+TEST_P(ASlowMonitor, HidesNoSitesDeath) {
+  BesideASlowOne stage({2, 1, 1}, 0, GetParam());
+  stage.darken(1);
+  EXPECT_LE(stage.ms_until_all_end(), kAnswerDue / 1ms);
+}
+
+// Nobody else can give the verdict, and it needs a few turns to be sure of the silence.
+TEST_P(ASlowMonitor, ThatIsItsSitesOnlyOneCostsAFewOfItsTurns) {
+  BesideASlowOne stage({1, 1, 1}, 1, GetParam());
   stage.hosts_of(1).front()->power_off();
-  stage.run_for(kAnswerDue);
-  expect_known_issue("reset late", [&] { EXPECT_EQ(still_open(stage), 0) << "clients were reset late"; });
-  stage.run_for(20s);
-  EXPECT_EQ(still_open(stage), 0);
+  EXPECT_LE(stage.ms_until_all_end(), std::max(kAnswerDue, 10 * GetParam().waits) / 1ms);
+}
+
+TEST_P(ASlowMonitor, TakesNoStalledAgentForDead) {
+  for (const size_t monitors : {3, 1}) {
+    BesideASlowOne stage({1, monitors, 1}, 1, GetParam());
+    stage.hosts_of(1).front()->pause();
+    stage.run_for(4900ms);
+    stage.hosts_of(1).front()->resume();
+    stage.run_for(2s);
+    EXPECT_EQ(stage.reset(), 0) << monitors;
+  }
+}
+
+// As when a congested machine's queues fill.
+TEST(AGrowingQueue, MakesNoSiteSeemDead) {
+  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.connect();
+  for (Duration queue = 10ms; queue < 3s; queue += 10ms) {
+    for (const SiteId site : {0, 1, 2}) {
+      for (const Channel channel : {Channel::kTunnel, Channel::kTable, Channel::kLiveness}) {
+        stage.lag(site, channel, queue);
+        stage.world.network.link(site, site).lag = {};
+      }
+    }
+    stage.run_for(20ms);
+  }
+  stage.run_for(5s);
+  EXPECT_EQ(stage.reset(), 0);
+  const ForwarderStatus status = stage.fleet.forwarders.front().forwarder()->status();
+  for (const auto& site : status.sites) EXPECT_EQ(site.health, Health::kAlive);
 }
 
 }  // namespace

@@ -109,6 +109,35 @@ TEST_P(StalledAgents, OtherSitesAskTheKernelsOfASiteWithNoForwarder) {
   EXPECT_EQ(stage.open(), 0);
 }
 
+TEST_P(StalledAgents, HaveTheirFiveSecondsThoughTheirSiteLosesItsForwardersMeanwhile) {
+  for (const Duration after : {0ms, 100ms, 500ms, 3000ms}) {
+    for (const bool returns : {true, false}) {
+      Stalling stage({1, 1, 1}, GetParam());
+      stage.each_host(&Process::pause);
+      stage.run_for(after);
+      stage.forwarder(0, 0).power_off();
+      stage.run_for(4700ms - after);
+      if (returns) stage.each_host(&Process::resume);
+      stage.run_for(kStalledResetDue - 4700ms);
+      EXPECT_EQ(returns ? stage.reset() : stage.open(), 0) << after / 1ms << " " << returns;
+    }
+  }
+}
+
+TEST_P(StalledAgents, AndThoughThoseForwardersComeBackFirst) {
+  for (const Duration away : {1200ms, 2500ms}) {
+    Stalling stage({1, 1, 1}, GetParam());
+    stage.each_host(&Process::crash);
+    stage.forwarder(0, 0).crash();
+    stage.run_for(away);
+    stage.forwarder(0, 0).restart();
+    stage.run_for(4700ms - away);
+    stage.each_host(&Process::restart);
+    stage.run_for(3s);
+    EXPECT_EQ(stage.reset(), 0) << away / 1ms;
+  }
+}
+
 TEST(StalledAgent, ANewMonitorDoesNotUndoItsVerdict) {
   Stalling stage({2, 1, 1});
   stage.each_host(&Process::crash);

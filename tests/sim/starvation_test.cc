@@ -2,8 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
-#include "tests/known_issue.h"
-#include "tests/sim/starving.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -25,8 +23,8 @@ TEST(Starvation, ResetsNobodyThoughSomeNodesWaitMuchLongerThanOthers) {
   Stage stage(plan_with({2, 2, 2}));
   stage.connect();
   const Time end = stage.world.now() + 8s;
-  for (Process& forwarder : stage.fleet.forwarders) starve(stage, forwarder, 90ms, end);
-  for (Process& host : stage.fleet.hosts) starve(stage, host, 1900ms, end);
+  for (Process& forwarder : stage.fleet.forwarders) forwarder.starve(90ms, 1ms, end);
+  for (Process& host : stage.fleet.hosts) host.starve(1900ms, 1ms, end);
   stage.run_for(10s);
   EXPECT_EQ(stage.reset(), 0);
   EXPECT_EQ(stage.newcomers_turned_away(), 0);
@@ -40,7 +38,7 @@ Duration resets_take(Duration wait) {
   stage.stay_at(2, {});
   stage.players.connect_newcomers(48, std::nullopt);
   stage.run_for(1s);
-  for (const SiteId site : {1, 2}) starve(stage, stage.forwarder(site, 0), wait, stage.world.now() + 30s);
+  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).starve(wait, 1ms, stage.world.now() + 30s);
   stage.run_for(2s);
   const Time died = stage.world.now();
   const auto is_open = [](const Connection& one) { return !one.ended; };
@@ -51,11 +49,9 @@ Duration resets_take(Duration wait) {
   return stage.world.now() - died;
 }
 
-// Their silence clocks crawl, which is what spares the clients in the test above.
-TEST(KnownIssueStarvedMonitors, ResetADeadSitesClientsInTime) {
+TEST(StarvedMonitors, ResetADeadSitesClientsInTime) {
   EXPECT_LE(resets_take(15ms), kAnswerDue);
-  const Duration took = resets_take(45ms);
-  expect_known_issue("reset late", [&] { EXPECT_LE(took, kAnswerDue) << "clients were reset late"; });
+  EXPECT_LE(resets_take(45ms), kAnswerDue);
 }
 
 TEST(Starvation, StutteringMonitorsFenceNoHost) {
@@ -65,7 +61,7 @@ TEST(Starvation, StutteringMonitorsFenceNoHost) {
   stage.players.connect_newcomers(12, 5s);
   stage.run_for(1s);
   const Time end = stage.world.now() + kFenceAfter + 5s;
-  for (const SiteId site : {0, 1}) starve(stage, stage.forwarder(site, 0), 250ms, end, 50ms);
+  for (const SiteId site : {0, 1}) stage.forwarder(site, 0).starve(250ms, 50ms, end);
   stage.run_for(kFenceAfter + 6s);
   EXPECT_EQ(stage.reset(), 0);
   EXPECT_TRUE(stage.world.etcd.latest().retired.empty());

@@ -37,7 +37,7 @@ class Clocks {
   void advance(Time now) {
     const Duration gap = std::max(now - now_, Duration{});
     longest_gap_ = std::max(longest_gap_, gap);
-    awake_ += std::min(gap, kLongestStep) / (starved() ? kStarvedSlowdown : 1);
+    awake_ += std::min(gap, kLongestStep) / (starved() && behind() ? kStarvedSlowdown : 1);
     now_ += gap;
     if (gap > kSuspectAfter) last_pause_ = {awake_, gap - kLongestStep};
   }
@@ -46,10 +46,14 @@ class Clocks {
   void note_lateness(Duration late) { lateness_ += (std::min(late, kLongestStep) - lateness_) / 8; }
   // The process keeps waiting for a core. One pause, however long, is not enough.
   bool starved() const { return lateness_ >= kStarvedIfLate; }
+  // The fabric's socket has dropped a datagram, or is being read late.
+  void note_backlog() { behind_until_ = awake_ + kLongestStep; }
+  // So a peer that seems silent may have spoken, and one that is heard may have died since.
+  bool behind() const { return awake_ < behind_until_; }
 
   const Time& now() const { return now_; }
-  // Stands still while the process is paused, and crawls while it is starved. Silence is measured on it, so a
-  // node accuses nobody of its own lateness.
+  // Stands still while the process is paused, and crawls while it is too starved to read its socket. Silence
+  // is measured on it, so a node accuses nobody of its own lateness.
   Time awake() const { return awake_; }
   Duration since_pause() const { return awake_ - last_pause_.ended; }
   // What was read at this time on the awake clock may have lain in the socket through a pause.
@@ -60,6 +64,11 @@ class Clocks {
   Duration silence_since(Time heard_at) const {
     const bool through_pause = heard_at < last_pause_.ended && since_pause() >= kTimeToBeHeard;
     return awake_ - heard_at + (through_pause ? std::max(last_pause_.length - kPauseSlack, Duration{}) : 0ms);
+  }
+  // A process that pauses again and again, and reads its whole socket in between, has missed no word that
+  // came before its last pause. This is how long before that pause a real time lies, or nothing.
+  Duration stuttered_since(Time time) const {
+    return starved() && !behind() ? now_ - last_pause_.length - time : Duration{};
   }
   // The longest time for which the process has not run since the last call.
   Duration take_longest_gap() { return std::exchange(longest_gap_, {}); }
@@ -92,6 +101,7 @@ class Clocks {
   Pause last_pause_;
   Duration longest_gap_{};
   Duration lateness_{};
+  Time behind_until_{};
   uint64_t ballot_offset_ms_;
 };
 

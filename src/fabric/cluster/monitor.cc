@@ -62,13 +62,26 @@ void Monitor::note_hearing(Peer& from, bool deaf) const {
 // One monitor's word clears a node or a site, so what has waited through a pause must not pass for new.
 Listened Monitor::hear(const Peer& from, Ballot sent) const {
   const Time now = node_.clocks.awake();
-  if (node_.clocks.since_pause() >= kSuspectAfter || is_recent(from, sent)) return {.heard_at = now};
-  const Duration age = time_between(sent, node_.clocks.ballot());
-  return {.since = now, .waited = age - round_trip(from.info.site) / 2};
+  if (is_recent(from, sent)) return {.heard_at = now, .arrived = node_.now()};
+  const Duration waited = time_between(sent, node_.clocks.ballot()) - round_trip(from.info.site) / 2;
+  const Time arrived = node_.now() - waited;
+  if (node_.clocks.since_pause() < kSuspectAfter) return {.since = now, .waited = waited, .arrived = arrived};
+  return {.heard_at = now, .arrived = node_.clocks.behind() ? arrived : node_.now()};
 }
 
 bool Monitor::is_recent(const Peer& from, Ballot sent) const {
   return sent + kSuspectAfter + round_trip(from.info.site) > node_.clocks.ballot();
+}
+
+bool Monitor::is_old(const Peer& from, const msg::Report& report) const {
+  return time_between(report.clock, node_.clocks.ballot()) > kDeadAfter + round_trip(from.info.site);
+}
+
+// A queue that grows, in our socket or on the way, makes reports old with no silence between them.
+bool Monitor::is_only_queued(const Peer& from) const {
+  const auto colleague = colleagues_.find(from.info.id);
+  return node_.clocks.behind() ||
+         (colleague != colleagues_.end() && colleague->second.is_fresh(node_.clocks));
 }
 
 void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
@@ -78,9 +91,7 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
   node_.clocks.adopt(report.clock);
   const SiteId site = from.info.site;
   // It may tell of an earlier outage. What has waited through our own pause is aged by hear().
-  if (time_between(report.clock, node_.clocks.ballot()) > kDeadAfter + round_trip(site) &&
-      node_.clocks.since_pause() >= kSuspectAfter)
-    return;
+  if (is_old(from, report) && node_.clocks.since_pause() >= kSuspectAfter && !is_only_queued(from)) return;
   reported_at_[site] = node_.clocks.awake();
   // A report that waited while this process was paused does not show that the link is still whole.
   if (!relayed && is_recent(from, report.clock)) heard_directly_at_[site] = node_.now();
@@ -123,6 +134,11 @@ void Monitor::keep(Peer& from, Colleague& colleague, const msg::Report& report) 
                    two_way_.has_had_time(colleague.speaker, round_trip(from.info.site));
   msg::Report before = std::exchange(colleague.report, report);
   const Exceptions* list = lists_.list_of(from, report);
+  // It shows that its sender lives, but its verdicts may have been undone.
+  if (is_old(from, report)) {
+    list = nullptr;
+    std::ranges::replace(colleague.report.sites, Contact::kDead, Contact::kSuspect);
+  }
   if (list != nullptr && *list == before.exceptions) {
     colleague.report.exceptions = std::move(before.exceptions);
     return;
@@ -290,6 +306,11 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
                      .staffed = staffed_};
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     Contact contact = site == self ? Contact::kDirect : sites_[site].contact(node_.clocks);
+    for (const msg::Report* sibling : reports[self]) {
+      if (site == self || site >= sibling->sites.size()) continue;
+      contact = concurring(contact, contact_after(sites_[site].longest_silence(node_.clocks)),
+                           sibling->sites[site]);
+    }
     if (site != self && contact == Contact::kDirect &&
         node_.now() - heard_directly_at_[site] >= kSuspectAfter) {
       contact = Contact::kRelayed;
@@ -308,7 +329,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   if (report.speaks_for_all) report.voting = watched_.seating_revision();
   report.claims = node_.peers.membership()->claims.read_to();
   report.services = {node_.services.ready(), node_.settings.service_change.version};
-  watched_.list_in(report, own_contact_);
+  watched_.list_in(report, own_contact_, reports[self]);
   list_retired(reports, report);
   return report;
 }
@@ -320,11 +341,7 @@ void Monitor::judge_self() {
   std::optional<Contact> best;
   for (const auto& [id, colleague] : colleagues_) {
     if (colleague.site != node_.self.site || !colleague.is_heard(node_.clocks)) continue;
-    const Exceptions& list = colleague.report.exceptions;
-    const auto listed = std::ranges::lower_bound(list, self, {}, &msg::Exception::node);
-    const Contact unlisted =
-        registered_at(self) <= colleague.report.covers ? Contact::kDirect : Contact::kUnheard;
-    const Contact contact = listed != list.end() && listed->node == self ? listed->contact : unlisted;
+    const Contact contact = contact_in(colleague.report, self);
     if (id < self || contact != Contact::kUnheard) best = std::min(best.value_or(contact), contact);
   }
   has_been_heard_ |= best == Contact::kDirect || best == Contact::kSuspect;
@@ -408,7 +425,10 @@ void Monitor::call_orphans() {
     const size_t calls = is_bypassed ? hosts.size() : std::min(hosts.size(), kOrphansCalledInASite);
     for (size_t call = 0; call < calls; ++call) {
       const NodeId id = hosts[(calls_ + call) % hosts.size()].node.id;
-      if (!watched_.all().contains(id)) node_.transport.send(id, view_);
+      Peer* host = node_.peers.find(id);
+      if (host == nullptr || watched_.all().contains(id)) continue;
+      node_.transport.send(*host, view_);
+      watched_.ask_orphans_kernel(*host);
     }
   }
   calls_ += kOrphansCalledInASite;

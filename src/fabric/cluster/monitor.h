@@ -47,6 +47,8 @@ class Monitor {
   void start();
   Listened hear(const Peer& from, Ballot sent) const;
   bool is_recent(const Peer& from, Ballot sent) const;
+  bool is_old(const Peer& from, const msg::Report& report) const;
+  bool is_only_queued(const Peer& from) const;
   Duration round_trip(SiteId site) const { return Duration{round_trips_us_[site]}; }
   void note_hearing(Peer& from, bool deaf) const;
   void survey_links();

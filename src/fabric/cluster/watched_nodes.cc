@@ -10,9 +10,21 @@ namespace ff {
 Contact WatchedNode::contact(const Clocks& clocks) const {
   const Contact of_agent = listened.contact(clocks);
   if (of_agent == Contact::kDirect || !stall.goes_on(listened.silent_since(), clocks)) return of_agent;
-  const Duration silence = clocks.silence_since(listened.silent_since()) + listened.waited;
-  if (of_agent == Contact::kDead && silence >= kStalledIsDeadAfter) return Contact::kDead;
+  if (listened.silence(clocks) >= kStalledIsDeadAfter) return Contact::kDead;
   return beat.host ? Contact::kStalled : Contact::kUnheard;
+}
+
+Contact WatchedNode::at_worst(const Clocks& clocks) const {
+  const Duration silence = listened.longest_silence(clocks);
+  const bool has_stalled = stall.goes_on(listened.silent_since(), clocks) && !stall.may_be_over(clocks) &&
+                           silence < kStalledIsDeadAfter;
+  return std::min(contact_after(silence), has_stalled ? Contact::kStalled : Contact::kDead);
+}
+
+Contact contact_in(const msg::Report& report, NodeId node) {
+  const auto listed = std::ranges::lower_bound(report.exceptions, node, {}, &msg::Exception::node);
+  if (listed != report.exceptions.end() && listed->node == node) return listed->contact;
+  return registered_at(node) <= report.covers ? Contact::kDirect : Contact::kUnheard;
 }
 
 WatchedNode& WatchedNodes::watch(const NodeInfo& node) {
@@ -21,7 +33,9 @@ WatchedNode& WatchedNodes::watch(const NodeInfo& node) {
 
 void WatchedNodes::follow_members(const Membership& membership) {
   each_node(membership.sites[node_.self.site], [&](const NodeInfo& node) { watch(node); });
-  std::erase_if(watched_, [&](const auto& entry) { return node_.peers.retired(entry.first); });
+  const auto is_retired = [&](const auto& entry) { return node_.peers.retired(entry.first); };
+  std::erase_if(watched_, is_retired);
+  std::erase_if(orphans_, is_retired);
 }
 
 void WatchedNodes::follow_seats(const Membership& membership) {
@@ -40,9 +54,29 @@ void WatchedNodes::forget_dead_of_other_sites() {
   });
 }
 
+void WatchedNodes::ask_orphans_kernel(const Peer& host) {
+  if (node_.peers.doubted(host) && host.verdict != Health::kDead)
+    orphans_[host.info.id].ask(node_, host.info);
+}
+
+// Its silence counts from when the views first told of it, so that new monitors do not put off its verdict.
+void WatchedNodes::adopt_orphan(const KernelEcho& echo) {
+  const auto orphan = orphans_.find(echo.host);
+  const Peer* host = node_.peers.find(echo.host);
+  if (orphan == orphans_.end() || host == nullptr) return;
+  Stall& stall = orphan->second;
+  stall.on_answer(echo, node_.clocks);
+  if (!stall.has_answered()) return;
+  const Time heard_at = node_.clocks.awake() - node_.peers.trouble(*host) - kSuspectAfter;
+  watch(host->info) = {
+      .listened = {.heard_at = heard_at}, .site = host->info.site, .beat = {.host = true}, .stall = stall};
+  orphans_.erase(orphan);
+}
+
 void WatchedNodes::on_kernel_echo(const KernelEcho& echo) {
   const auto watched = watched_.find(echo.host);
-  if (watched != watched_.end() && watched->second.contact(node_.clocks) != Contact::kDead)
+  if (watched == watched_.end()) return adopt_orphan(echo);
+  if (watched->second.contact(node_.clocks) != Contact::kDead)
     watched->second.stall.on_answer(echo, node_.clocks);
 }
 
@@ -86,13 +120,26 @@ bool WatchedNodes::is_deaf(const WatchedNode& watched, bool lives) const {
   return says_deaf && !(lives && watched.beat.host);
 }
 
-void WatchedNodes::list_in(msg::Report& report, Contact own_contact) const {
+Contact WatchedNodes::judge(NodeId id, const WatchedNode& watched, Siblings siblings) const {
+  Contact contact = watched.contact(node_.clocks);
+  const Contact at_worst = watched.at_worst(node_.clocks);
+  if (at_worst <= contact || id == node_.self.id) return contact;
+  for (const msg::Report* sibling : siblings) {
+    // A monitor leaves out another site's host that it takes for dead.
+    const bool is_given_up = watched.site != node_.self.site &&
+                             !std::ranges::binary_search(sibling->exceptions, id, {}, &msg::Exception::node);
+    contact = concurring(contact, at_worst, is_given_up ? Contact::kDead : contact_in(*sibling, id));
+  }
+  return contact;
+}
+
+void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings siblings) const {
   uint32_t tenures = 0;
   bool lags = false;
   for (const auto& [id, watched] : watched_) {
     const bool is_local = watched.site == node_.self.site;
     const Contact contact =
-        std::max(watched.contact(node_.clocks), id == node_.self.id ? own_contact : Contact::kDirect);
+        std::max(judge(id, watched, siblings), id == node_.self.id ? own_contact : Contact::kDirect);
     // Of another site's host we can only say that it lives, or lately did.
     if (!is_local && contact >= Contact::kDead) continue;
     const bool lives = contact == Contact::kDirect;

@@ -19,7 +19,14 @@ struct WatchedNode {
   Stall stall;
 
   Contact contact(const Clocks& clocks) const;
+  Contact at_worst(const Clocks& clocks) const;
 };
+
+// The reports of the site's other monitors.
+using Siblings = std::span<const msg::Report* const>;
+
+// What a monitor says of a node of its own site.
+Contact contact_in(const msg::Report& report, NodeId node);
 
 class WatchedNodes {
  public:
@@ -34,21 +41,26 @@ class WatchedNodes {
   void forget_dead_of_other_sites();
 
   void ask_kernels(const msg::View& view);
+  // A host of a silent site that does not beat to us may have stalled. It is watched once its kernel answers.
+  void ask_orphans_kernel(const Peer& host);
   void on_kernel_echo(const KernelEcho& echo);
 
   bool all_seats_vote() const;
   Revision seating_revision() const { return seating_->revision; }
   Revision whole_up_to(Revision followed) const;
   // The report's `covers` must be set. `own_contact` is what the site's other monitors make of this one.
-  void list_in(msg::Report& report, Contact own_contact) const;
+  void list_in(msg::Report& report, Contact own_contact, Siblings siblings) const;
 
-  void serialize(Archive& archive) { archive(watched_); }
+  void serialize(Archive& archive) { archive(watched_, orphans_); }
 
  private:
   bool is_deaf(const WatchedNode& watched, bool lives) const;
+  Contact judge(NodeId id, const WatchedNode& watched, Siblings siblings) const;
+  void adopt_orphan(const KernelEcho& echo);
 
   Node& node_;
   std::map<NodeId, WatchedNode> watched_;
+  std::map<NodeId, Stall> orphans_;  // Those that have been asked.
   std::shared_ptr<const Seating> seating_;
   std::map<NodeId, uint32_t> tenures_;  // What each of its holders says in a Beat once it has caught up.
 };

@@ -1,5 +1,7 @@
 #include "fabric/tcp/nudger.h"
 
+#include <bit>
+
 namespace ff {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr Duration kQuietInterval = 500ms;
 constexpr uint8_t kQuietRounds = 2;
 // Each ICMP error undoes one doubling, and TCP can have doubled twice by the first nudge.
 constexpr size_t kErrorsPerNudge = 2;
+constexpr Duration kLongestBackOff = 120s;
 
 // A half-open connection is probed, and watched until its client's answer has opened it.
 constexpr Duration kWatchInterval = 10ms;
@@ -66,6 +69,7 @@ Nudger::Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds&
 Time Nudger::tick(bool fresh_view) {
   if (!node_.settings.nudge) return Time::max();
   watch_self(fresh_view);
+  watch_shortage();
   watch_peers();
   const Time search_due = search();
   const Time watch_due = watch_half_open();
@@ -84,6 +88,20 @@ void Nudger::watch_self(bool fresh_view) {
   }
   if (std::exchange(fresh_view_, fresh_view) && !fresh_view)
     add({.began = now - kNoticedAfter, .sites = SiteSet::all(), .is_local = true});
+}
+
+// A starved agent sends no nudges, and one that is behind would lose the resends that they draw.
+void Nudger::watch_shortage() {
+  if (node_.clocks.behind() && !shortage_began_) shortage_began_ = node_.now();
+  if (!shortage_began_ || node_.clocks.behind() || node_.clocks.starved()) return;
+  const Time began = *shortage_began_;
+  shortage_began_.reset();
+  const auto seconds = static_cast<uint32_t>(std::min(node_.now() - began, kLongestBackOff) / 1s);
+  if (seconds == 0) return;
+  add({.began = began,
+       .sites = SiteSet::all(),
+       .agent_was_down = true,
+       .more_errors = static_cast<uint8_t>(std::bit_width(seconds))});
 }
 
 // Health also changes with no news, when a peer that we heard for ourselves falls silent.
@@ -143,12 +161,12 @@ void Nudger::enlist(const Gap& gap, uint32_t record) {
   if (hold.flow.is_tcp()) lent_.take_back(hold);  // So that we see its client resume.
   const bool heard_lately = hold.heard_at + kBusyWithin >= to_seconds(node_.now());
   const bool watch = heard_lately && half_open(hold);
-  if (!(watch || established(hold)) || hold.awaited) return;
+  if (!(watch || established(hold)) || (hold.awaited && gap.more_errors == 0)) return;
   const bool busy = heard_lately || hold.server_acked != hold.server_next || hold.client_window_shut;
   Queue& queue = watch ? half_open_ : (busy ? busy_ : quiet_);
   if (queue.size >= (watch ? kMostWatched : kMostNudges)) return;
   hold.awaited = true;
-  queue.push(first_due(gap, hold), {record, hold.id, queue.rounds, gap.agent_was_down});
+  queue.push(first_due(gap, hold), {record, hold.id, queue.rounds, gap.agent_was_down, gap.more_errors});
   if (!node_.clocks.starved()) young_.on_gap(hold, gap.began);
 }
 
@@ -227,9 +245,11 @@ bool Nudger::send_round(const Nudge& nudge, const Hold& hold, bool busy) {
   // A client that was quiet has most likely sent nothing, so a false alarm or a short one spares it.
   const bool has_written = busy || hold.client_next != hold.client_acked;
   const bool client_waits = hold.awaited && (has_written || nudge.agent_was_down || !way_is_back(hold));
-  if (client_waits) send(hold, Direction::kToClient);
+  const bool is_first = nudge.rounds_left == (busy ? busy_ : quiet_).rounds;
+  const size_t errors = kErrorsPerNudge + (is_first ? nudge.more_errors : 0);
+  if (client_waits) send(hold, Direction::kToClient, errors);
   if (nudge.agent_was_down || (client_waits && hold.server_acked != hold.server_next))
-    send(hold, Direction::kToServer);
+    send(hold, Direction::kToServer, errors);
   ask_for_windows(nudge, hold);
   return client_waits;
 }
@@ -262,8 +282,8 @@ void Nudger::spend(size_t packets) {
 bool Nudger::way_is_back(const Hold& hold) const { return fresh_view_ && node_.peers.alive(hold.via); }
 
 // The number is read now, since TCP heeds only an error that quotes its oldest unacknowledged byte.
-void Nudger::send(const Hold& hold, Direction direction) {
-  for (size_t sent = 0; sent < kErrorsPerNudge; ++sent) {
+void Nudger::send(const Hold& hold, Direction direction, size_t errors) {
+  for (size_t sent = 0; sent < errors; ++sent) {
     if (direction == Direction::kToClient) {
       node_.notifier.nudge(hold.flow, hold.client_acked);
     } else {
@@ -272,7 +292,7 @@ void Nudger::send(const Hold& hold, Direction direction) {
                                                             hold.server_acked));
     }
   }
-  spend(kErrorsPerNudge);
+  spend(errors);
   node_.counters.add(Counter::kNudges);
 }
 

@@ -32,6 +32,7 @@ class Nudger {
     bool agent_was_down = false;  // So the servers' packets were lost too, unseen.
     bool is_local = false;        // No other site's router has to converge.
     Time search_from{};
+    uint8_t more_errors = 0;  // Than usual, for a back-off that has had time to grow.
     size_t searched = 0;
   };
 
@@ -40,6 +41,7 @@ class Nudger {
     HoldId id;
     uint8_t rounds_left;
     bool agent_was_down;
+    uint8_t more_errors;
   };
 
   // Busy, quiet and half-open connections have a queue each.
@@ -57,6 +59,7 @@ class Nudger {
   };
 
   void watch_self(bool fresh_view);
+  void watch_shortage();
   void watch_peers();
   void add(Gap gap);
   Time search();
@@ -70,7 +73,7 @@ class Nudger {
   bool may_probe(const Nudge& nudge, const Queue& queue) const;
   void spend(size_t packets);
   bool way_is_back(const Hold& hold) const;
-  void send(const Hold& hold, Direction direction);
+  void send(const Hold& hold, Direction direction, size_t errors);
 
   Node& node_;
   AgentPorts& ports_;
@@ -79,6 +82,7 @@ class Nudger {
   YoungClients& young_;
 
   Time ticked_at_;
+  std::optional<Time> shortage_began_;
   bool fresh_view_ = false;
   uint64_t changes_seen_ = 0;
   Time watched_at_{};
