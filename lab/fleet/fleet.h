@@ -8,6 +8,7 @@
 #include "lab/fleet/etcd_cluster.h"
 #include "lab/fleet/monitor.h"
 #include "lab/fleet/node_file.h"
+#include "lab/fleet/throttle.h"
 #include "lab/fleet/wall_clock.h"
 #include "lab/net/relay.h"
 #include "lab/net/trunk.h"
@@ -73,6 +74,7 @@ class Fleet {
     int outages = 1;
     int freezes = 0;
     bool prepared = false;
+    NodeId id = NodeId::kNone;  // Of a host, as last read since its boot.
   };
 
   bool is_here(size_t node) const { return layout_.nodes[node].machine == options_.machine; }
@@ -94,7 +96,9 @@ class Fleet {
   void switch_off(size_t node);
   void switch_on(size_t node);
   void freeze(size_t node, bool frozen);
-  void tell_host(size_t node) const;
+  void tell_host(size_t node);
+  void stand_in_for_kernel(size_t node, bool answers);
+  void note_id(size_t node);
   void power_down(const Event& event);
   void power_up(const Event& event);
   void swap_disks(const Event& event, const std::vector<Processes::Id>& held);
@@ -133,6 +137,7 @@ class Fleet {
   std::vector<Node> nodes_;
   std::optional<Monitor> monitor_;
   std::optional<Chores> chores_;
+  std::list<std::pair<Event, Throttle>> throttles_;
 };
 
 }  // namespace ff::lab

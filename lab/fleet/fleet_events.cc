@@ -78,7 +78,15 @@ void Fleet::begin(const Event& event) {
     case Action::kForwarderRestart:
       return processes_.hold(nodes_[targets.at(0)].process, SIGTERM);
     case Action::kAgentRestart:
+      note_id(targets.at(0));
+      stand_in_for_kernel(targets.at(0), false);
       return processes_.hold(nodes_[targets.at(0)].process);
+    case Action::kStarve:
+      note_id(targets.at(0));
+      stand_in_for_kernel(targets.at(0), true);
+      throttles_.emplace_back(event, Throttle(processes_, nodes_[targets.at(0)].process,
+                                              from_ms(event.delay_ms), from_ms(event.run_ms)));
+      return;
     case Action::kForwarderUpgrade:
     case Action::kAgentUpgrade:
       return processes_.succeed(nodes_[targets.at(0)].process, "--take-over");
@@ -127,7 +135,11 @@ void Fleet::end(const Event& event) {
       return switch_on(targets.at(0));
     case Action::kForwarderRestart:
     case Action::kAgentRestart:
+      stand_in_for_kernel(targets.at(0), true);
       return processes_.release(nodes_[targets.at(0)].process);
+    case Action::kStarve:
+      throttles_.remove_if([&](const auto& throttle) { return throttle.first == event; });
+      return;
     case Action::kForwarderPause:
       return freeze(targets.at(0), false);
     case Action::kControlCrash:
@@ -172,7 +184,23 @@ void Fleet::freeze(size_t node, bool frozen) {
   if (nodes_[node].outages == 0) tell_host(node);
 }
 
-void Fleet::tell_host(size_t node) const {
+void Fleet::note_id(size_t node) {
+  const nlohmann::json status = monitor_->reading(node).status;
+  if (!status.is_null() && nodes_[node].outages == 0)
+    nodes_[node].id = status.at("self").at("id").get<NodeId>();
+}
+
+// Emulated game servers have no kernel to tell the monitors that they live. The relay does so for an agent
+// that should be running, and is short of CPU or slow to start.
+void Fleet::stand_in_for_kernel(size_t node, bool answers) {
+  if (options_.on_host || layout_.nodes[node].role != Role::kAgent) return;
+  const bool runs = nodes_[node].outages == 0 && nodes_[node].freezes == 0;
+  network_.answer_at(layout_.nodes[node].wan_address, answers && runs ? nodes_[node].id : NodeId::kNone);
+}
+
+void Fleet::tell_host(size_t node) {
+  if (nodes_[node].outages > 0) nodes_[node].id = NodeId::kNone;
+  stand_in_for_kernel(node, !processes_.is_gone(nodes_[node].process));
   if (!options_.on_host || layout_.nodes[node].role != Role::kAgent) return;
   const HostState powered = nodes_[node].freezes > 0 ? HostState::kFrozen : HostState::kOn;
   options_.on_host(layout_.nodes[node], nodes_[node].outages > 0 ? HostState::kOff : powered);

@@ -79,13 +79,20 @@ void Network::break_path(const Event& event, const Endpoint& node, const Endpoin
   publish();
 }
 
+void Network::answer_at(const Endpoint& address, NodeId host) {
+  const std::scoped_lock lock(mutex_);
+  const size_t ended = std::erase_if(kernels_, [&](const auto& kernel) { return kernel.second == address; });
+  if (host != NodeId::kNone) kernels_[host] = address;
+  if (host != NodeId::kNone || ended > 0) publish();
+}
+
 std::shared_ptr<const Conditions> Network::conditions() const {
   const std::scoped_lock lock(mutex_);
   return conditions_;
 }
 
 void Network::publish() {
-  Conditions next{.broken_paths = broken_paths_, .sites = power_};
+  Conditions next{.broken_paths = broken_paths_, .sites = power_, .kernels = kernels_};
   for (const Event& fault : faults_) {
     if (fault.action == Action::kReplicationLag)
       next.sites.at(fault.site).replication_lag += from_ms(fault.delay_ms);

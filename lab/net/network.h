@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -45,6 +46,7 @@ struct Conditions {
   std::vector<BrokenPath> broken_paths;
   std::array<std::array<LinkConditions, kMaxSites>, kMaxSites> links;  // [from][to]
   std::array<SiteConditions, kMaxSites> sites;
+  std::map<NodeId, Endpoint> kernels;  // The hosts for whose kernels the relay answers, and where.
 };
 
 // Any thread may use it.
@@ -58,6 +60,8 @@ class Network {
   void end(const Event& event);
   // Between the event's node and one of its peers, until the event ends.
   void break_path(const Event& event, const Endpoint& node, const Endpoint& peer);
+  // For the kernel of that host, or of none.
+  void answer_at(const Endpoint& address, NodeId host);
 
   std::shared_ptr<const Conditions> conditions() const;
 
@@ -69,6 +73,7 @@ class Network {
   std::list<Event> faults_;
   std::vector<BrokenPath> broken_paths_;
   std::array<SiteConditions, kMaxSites> power_;
+  std::map<NodeId, Endpoint> kernels_;
   std::shared_ptr<const Conditions> conditions_;
 };
 

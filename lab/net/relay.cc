@@ -13,6 +13,7 @@
 #include "io/udp_socket.h"
 #include "packet/offload.h"
 #include "wire/datagram.h"
+#include "wire/kernel_echo.h"
 #include "wire/tunnel.h"
 
 namespace ff::lab {
@@ -143,7 +144,9 @@ class Relay::Lane {
       const Time now = clock_now();
       const std::scoped_lock lock(mutex_);
       for (const Datagram& datagram : datagrams) {
-        if (is_on_broken_path(datagram, inlets_[inlet].route)) continue;
+        if (is_on_broken_path(datagram, inlets_[inlet].route) ||
+            answers_for_kernel(datagram, inlets_[inlet].route))
+          continue;
         accept({.due = now, .inlet = inlet, .unread_us = static_cast<uint32_t>((now - pass_start).count())},
                datagram.bytes);
       }
@@ -157,6 +160,18 @@ class Relay::Lane {
     return opened != nullptr && std::ranges::any_of(conditions_->broken_paths, [&](const BrokenPath& path) {
              return path.loses(opened->sender, datagram.from.port, route.listen);
            });
+  }
+
+  bool answers_for_kernel(const Datagram& datagram, const RelayRoute& route) {
+    if (!KernelEcho::is(datagram.bytes) || datagram.bytes[kSiteOffset] >= kMaxSites) return false;
+    const auto kernel = conditions_->kernels.find(KernelEcho::read(datagram.bytes.data()).host);
+    const uint8_t asker = datagram.bytes[kSiteOffset];
+    if (kernel == conditions_->kernels.end() || kernel->second != route.listen ||
+        conditions_->links.at(asker).at(route.site).cut || conditions_->links.at(route.site).at(asker).cut)
+      return false;
+    KernelEcho::make_answer(datagram.bytes.data());
+    out_.send(datagram.from, datagram.bytes);
+    return true;
   }
 
   void accept(Waiting datagram, Bytes bytes) {

@@ -68,6 +68,7 @@ void read_targets(const TomlValue& table, int sites, Event& event) {
       event.forwarder = read_target(table["forwarder"], kMaxForwardersPerSite, Words::kAlsoAll);
       return;
     case Action::kPathCut:
+    case Action::kStarve:
       event.site = read_target(table["site"], sites);
       if (table["backend"].present()) {
         event.backend = read_target(table["backend"], kMaxBackendsPerSite, Words::kAlsoAll);
@@ -94,6 +95,7 @@ std::optional<double> read_length(const TomlValue& table, Action action) {
     case Action::kSitePause:
     case Action::kForwarderPause:
     case Action::kFlood:
+    case Action::kStarve:
       return table["for_ms"].number(0, kMaxTimeMs);
     case Action::kSiteIsolate:
     case Action::kSiteDrain:
@@ -158,6 +160,10 @@ void read_details(const TomlValue& table, int sites, Event& event) {
       break;
     case Action::kBackendClaim:
       event.port = static_cast<uint16_t>(table["port"].integer(1, UINT16_MAX));
+      break;
+    case Action::kStarve:
+      event.delay_ms = table["wait_ms"].number(1, 1000);
+      event.run_ms = table["run_ms"].number(0.1, 1000);
       break;
     case Action::kClockStep:
       event.by_ms = table["by_ms"].number(-kMaxStepMs, kMaxStepMs);

@@ -105,6 +105,7 @@ enum class Action : uint8_t {
   kControlCrash,
   kClockStep,
   kFlood,
+  kStarve,
 };
 
 // The values of `do`, in the same order.
@@ -114,8 +115,9 @@ inline constexpr auto kActionNames = std::to_array<std::string_view>(
      "link_degrade",    "path_cut",          "replication_lag",   "membership_lag",  "route_shift",
      "forwarder_crash", "forwarder_restart", "forwarder_upgrade", "forwarder_pause", "forwarder_add",
      "agent_restart",   "agent_upgrade",     "backend_add",       "backend_drain",   "backend_weight",
-     "backend_claim",   "backend_crash",     "control_crash",     "clock_step",      "flood"});
-static_assert(kActionNames.size() == static_cast<size_t>(Action::kFlood) + 1);
+     "backend_claim",   "backend_crash",     "control_crash",     "clock_step",      "flood",
+     "starve"});
+static_assert(kActionNames.size() == static_cast<size_t>(Action::kStarve) + 1);
 
 constexpr std::string_view action_name(Action action) { return kActionNames.at(static_cast<size_t>(action)); }
 
@@ -151,7 +153,8 @@ struct Event {
   Way way = Way::kBoth;
   bool one_tuple = false;
   double loss = 0;
-  double delay_ms = 0;  // `delay_ms` or `lag_ms`.
+  double delay_ms = 0;  // `delay_ms`, `lag_ms` or `wait_ms`.
+  double run_ms = 0;
   double share = 0;
   int count = 1;  // Or `copies`.
   uint32_t weight = 100;

@@ -147,6 +147,9 @@ void Machines::begin_at(size_t node, const Event& event) {
       return change_backend(node, event.backend - place.first_backend, event.weight);
     case Action::kBackendClaim:
       return write_from(place.site, [=, this] { world_.etcd.claim({0, event.port}, host(node).node().id); });
+    case Action::kStarve:
+      return process(node).starve(from_ms(event.delay_ms), from_ms(event.run_ms),
+                                  world_.now() + from_ms(event.for_ms.value_or(0)));
     case Action::kPathCut:
       return cut_paths(node, event);
     default:
