@@ -7,23 +7,16 @@
 
 #include "fabric/base/timing.h"
 #include "io/udp_socket.h"
+#include "node/unread_datagrams.h"
 #include "wire/kernel_echo.h"
 
 namespace ff {
 
 class Backlog {
  public:
-  // Receives one batch, and calls `take` with each datagram that is still of use.
-  template <typename Take>
-  void receive(UdpSocket& socket, Time now, Take take) {
-    const bool is_stale = wait(now) > kLongestWait;
-    for (const Datagram& datagram : socket.receive()) {
-      if (is_stale && is_of_tunnel(datagram.bytes)) {
-        ++drops_;
-      } else {
-        take(datagram);
-      }
-    }
+  // After each receive(), which began at `now`.
+  void note_batch(const UdpSocket& socket, Time now) {
+    batch_came_by_ = marks_.empty() ? now : marks_.front().at;
     if (socket.drained()) return marks_.clear();
     taken_ += socket.batch_queue_bytes();
     while (!marks_.empty() && marks_.front().end <= taken_) marks_.pop_front();
@@ -31,9 +24,14 @@ class Backlog {
       marks_.push_back({now, taken_ + socket.waiting_queue_bytes()});
   }
 
-  // Since a read first left the next datagram in the socket. What has come during a pause has only just
+  // Of the last batch, since a read first found it in the socket. What has come during a pause has only just
   // begun to wait, since it may be of any age.
-  Duration wait(Time now) const { return marks_.empty() ? Duration{} : now - marks_.front().at; }
+  Duration wait(Time now) const { return now - batch_came_by_; }
+
+  // From what is left of the last batch, which a starved node may take seconds over.
+  void drop_stale(UnreadDatagrams& unread, Time now) {
+    if (wait(now) > kLongestWait) drops_ += unread.drop_if(is_of_tunnel);
+  }
   uint64_t drops() const { return drops_; }
 
  private:
@@ -50,6 +48,7 @@ class Backlog {
   }
 
   std::deque<Mark> marks_;
+  Time batch_came_by_{};
   uint64_t taken_ = 0;  // In bytes of the kernel's queue.
   uint64_t drops_ = 0;
 };

@@ -134,7 +134,8 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* an
     const bool drained = read_inputs(node);
     const Time now = clock_now();
     if (queues_.is_overloaded(fabric_, drained, now)) node.on_overload();
-    if (queues_.has_dropped(now) || backlog_.wait(now) > kSuspectAfter) node.on_backlog();
+    if (queues_.has_dropped(now) || (!is_fabric_drained() && backlog_.wait(now) > kSuspectAfter))
+      node.on_backlog();
     const std::optional<Time> next = node.tick(now);
     flush();
     if (!next) return End::kByItself;
@@ -214,13 +215,14 @@ void PacketLoop::flush() {
 }
 
 void PacketLoop::receive_datagrams(Time now) {
-  const auto take = [this](const Datagram& datagram) {
-    ReplyProbe::note_sender(datagram.bytes, datagram.from.address);
-    // A network card may have joined a knock to the datagram before it.
-    if (datagram.bytes.size() != kKnockBytes) unread_.add(datagram.bytes);
-  };
-  backlog_.receive(fabric_, now, take);
-  std::ranges::for_each(former_.receive(now), take);
+  for (const std::span<const Datagram> batch : {fabric_.receive(), former_.receive(now)}) {
+    for (const Datagram& datagram : batch) {
+      ReplyProbe::note_sender(datagram.bytes, datagram.from.address);
+      // A network card may have joined a knock to the datagram before it.
+      if (datagram.bytes.size() != kKnockBytes) unread_.add(datagram.bytes);
+    }
+  }
+  backlog_.note_batch(fabric_, now);
 }
 
 void PacketLoop::read_datagrams(Reader& reader) {
@@ -237,6 +239,7 @@ bool PacketLoop::read_inputs(Reader& reader) {
   turn_ = take_turn(std::max(turn_, gathering), [&](Time began) {
     if (reader.beat_if_late(began)) fabric_.flush();
     if (unread_.empty()) receive_datagrams(began);
+    backlog_.drop_stale(unread_, began);
     read_datagrams(reader);
     return is_fabric_drained();
   });

@@ -21,6 +21,13 @@ class UnreadDatagrams {
   void add(Bytes datagram) { datagrams_.push_back(datagram); }
   bool empty() const { return datagrams_.empty(); }
 
+  // Returns how many it has dropped.
+  size_t drop_if(bool (*is_useless)(Bytes)) {
+    datagrams_.erase(datagrams_.begin(),
+                     datagrams_.begin() + static_cast<ptrdiff_t>(std::exchange(next_, 0)));
+    return std::erase_if(datagrams_, is_useless);
+  }
+
   // Calls `read(slice, now)` until none is left or the time is up. Returns how many datagrams it has read.
   template <typename Clock, typename Read>
   size_t read_some(Clock clock, Read read) {

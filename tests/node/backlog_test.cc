@@ -20,12 +20,17 @@ class BacklogTest : public testing::Test {
         ASSERT_LT(clock_now(), end);
     }
   }
-  void read_batch() {
-    backlog_.receive(socket_, now_, [&](const Datagram& datagram) {
-      ++taken_;
-      const Time sent{Duration{static_cast<int64_t>(load_be<uint64_t>(&datagram.bytes[kTimeAt]))}};
-      oldest_ = std::max(oldest_, now_ - sent);
-    });
+  void read_batch(Duration takes = {}) {
+    UnreadDatagrams unread;
+    for (const Datagram& datagram : socket_.receive()) unread.add(datagram.bytes);
+    backlog_.note_batch(socket_, now_);
+    backlog_.drop_stale(unread, now_ += takes);
+    const auto take = [&](std::span<const Bytes> datagrams, Time now) {
+      taken_ += datagrams.size();
+      const Time sent{Duration{static_cast<int64_t>(load_be<uint64_t>(&datagrams.front()[kTimeAt]))}};
+      oldest_ = std::max(oldest_, now - sent);
+    };
+    unread.read_some([&] { return now_; }, take);
   }
   // Three times as much comes as is read.
   void starve(Channel channel) {
@@ -48,6 +53,15 @@ TEST_F(BacklogTest, NoPacketThatIsSecondsOldIsDelivered) {
   starve(Channel::kTunnel);
   EXPECT_GT(taken_, 0);
   EXPECT_LE(oldest_, kDeadAfter);
+}
+
+TEST_F(BacklogTest, ABatchGoesOnAgingOutsideTheSocket) {
+  send(Channel::kTunnel, 1);
+  read_batch(2s);
+  EXPECT_EQ(taken_, 0);
+  send(Channel::kTunnel, 1);
+  read_batch(kOutageAllowed);
+  EXPECT_EQ(taken_, 1);
 }
 
 TEST_F(BacklogTest, HeartbeatsAreReadHoweverOld) {
