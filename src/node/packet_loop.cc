@@ -133,9 +133,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* an
     const Time began = clock_now();
     const bool drained = read_inputs(node);
     const Time now = clock_now();
-    if (queues_.is_overloaded(fabric_, drained, now)) node.on_overload();
-    if (queues_.has_dropped(now) || (!is_fabric_drained() && backlog_.wait(now) > kSuspectAfter))
-      node.on_backlog();
+    watch_queues(node, drained, now);
     const std::optional<Time> next = node.tick(now);
     flush();
     if (!next) return End::kByItself;
@@ -158,6 +156,12 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* an
       }
     }
   }
+}
+
+void PacketLoop::watch_queues(Node& node, bool drained, Time now) {
+  if (queues_.is_overloaded(fabric_, drained, now)) node.on_overload();
+  if (queues_.has_dropped(now) || (!is_fabric_drained() && backlog_.wait(now) > kSuspectAfter))
+    node.on_backlog();
 }
 
 Time PacketLoop::keep_order(Time began, bool drained, Time now) {

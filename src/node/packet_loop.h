@@ -97,6 +97,7 @@ class PacketLoop {
   bool is_fabric_drained() const { return unread_.empty() && fabric_.drained() && former_.drained(); }
   // Returns whether it left both empty.
   bool read_inputs(Reader& reader);
+  void watch_queues(Node& node, bool drained, Time now);
   // Returns when it needs another pass.
   Time keep_order(Time began, bool drained, Time now);
   void note_pass(const Node& node, Time began, bool drained);
