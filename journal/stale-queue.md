@@ -7,7 +7,10 @@
 **Fix.** The packet loop marks how much a read leaves in the socket, and so knows how long each later batch has stood. After 1.15 s it drops the tunnel channel's datagrams unopened, in forwarders too.
 When a shortage of a second or more ends, the agent nudges both ends, with one error for each doubling that there was time for.
 
-**Failed.** The first version judged a batch only as it left the socket. A starved agent takes seconds over one batch of bundles, and still delivered datagrams that were 3.6 s old.
+**Tried first.** A batch was judged only as it left the socket, and one run of two still left 2 of 300 connections waiting. A batch now goes on aging until it has been read.
+With 1 ms in 300 for a minute, no socket was waiting 5 s after the end.
+
+**Left.** The oldest datagram that reached the server in that run was 3.7 s old, so the socket is not the only wait. A nudge undoes a back-off, but not a long round trip that TCP has measured.
 
 **Cost.** A comparison for each batch, and a system call for each mark while the socket is not empty. The drops count as `socket_drops`. No message changes.
 
