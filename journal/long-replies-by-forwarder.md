@@ -1,4 +1,4 @@
-# A short reply overtakes a long one at an exit
+# A short reply overtook a long one at an exit
 
 **Found by** reading the manual, which stated it as a limit.
 
@@ -6,8 +6,12 @@
 
 **Cause.** A reply that fits no tunnel goes sealed, and nothing holds the flow's later tunnels back at the exit.
 
-**Fix.** None yet. Two designs were thought through, and neither was built. If the host keeps the flow sealed until the exit confirms, a flow that sends more often than once a round trip never returns to the kernel. The mirror of the way in would work: mark the first tunnel after a sealed reply, and let the exit's program leave that player's tunnels to the process until it has caught up. That needs a `Handling` and a table of `LeftAt` in `src/kernel/exit.cc`, and a bit in `ReplyHeader`.
+**Fix.** With a sealed UDP reply, the host sends a warning: an empty tunnel that names one of 4,096 lanes, by the player's address. The exit's kernel then leaves that lane's datagrams to the process until it has caught up, as on the way in. An exit of 0.5.0 ignores the warning.
 
-**Cost.** None so far.
+That alone did not help. The process sent a tunnel on as soon as it read it, and sealed datagrams only at the end of their batch. It now empties the batch first.
 
-**Tests.** `test_known_issue_a_short_reply_waits_for_a_long_one_at_the_exit`.
+We did not keep the flow sealed until the exit confirms, since a flow that sends more often than once a round trip would never return to the kernel.
+
+**Cost.** One small packet in 10 ms for each lane with long replies, whose other datagrams pass through the exit's process for 30 ms. Each tunnelled reply takes one more lookup in an array.
+
+**Tests.** `test_a_short_reply_waits_for_a_long_one_at_the_exit`.

@@ -70,7 +70,11 @@ class Dispatcher {
       return;
     }
     if constexpr (requires { handler_.on_reply_tunnel(datagram); }) {
-      if (ReplyHeader::begins(datagram)) return handler_.on_reply_tunnel(datagram);
+      if (ReplyHeader::begins(datagram)) {
+        if (!letters_.empty()) read(letters_);  // They may have its flow's earlier replies.
+        letters_.clear();
+        return handler_.on_reply_tunnel(datagram);
+      }
     }
     const std::optional<Letter> letter = transport_.open(datagram);
     if (!letter) return;

@@ -3,6 +3,8 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+
 #include "io/bpf_object.h"
 #include "io/devices.h"
 #include "io/network_watch.h"
@@ -43,6 +45,8 @@ struct KernelExit::Loaded {
   Inheritance none;
   BpfObject programs{{ff_bpf_exit, ff_bpf_exit_end}, {}, none};
   SharedSlots<SlotHead> counts{programs.share<SlotsControl>("control_map").data(), {}};
+  std::span<ReplyLanes> lanes = programs.share<ReplyLanes>("lanes_map");
+  std::atomic<uint32_t> exits = 0;
   std::map<unsigned, bool> has_failed;  // By device. Any other may have a predecessor's program.
   NetworkWatch watch;
 };
@@ -65,7 +69,11 @@ void KernelExit::serve(ReplyRelay& relay, NodeId id, Time now) {
     if (!loaded_ && !work_.valid()) work_ = std::async(std::launch::async, load, own_, tun_);
     if (!loaded_ && work_.wait_for(0s) == std::future_status::ready) loaded_ = work_.get();
     if (!loaded_) return;
-    if (given_ != keys) loaded_->programs.map<NodeId, ExitKeys>("keys_map").put(id, *keys);
+    if (handling_ == nullptr) {
+      lanes_ = loaded_->exits++ % ReplyLanes::kMostExits;
+      handling_ = &loaded_->lanes[lanes_].handling;
+    }
+    if (given_ != keys) loaded_->programs.map<NodeId, ExitEntry>("keys_map").put(id, {*keys, lanes_});
     given_ = keys;
     relay.count_for_kernel(loaded_->counts.take_counts().to_client);
   } catch (const std::runtime_error& error) {

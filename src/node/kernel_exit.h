@@ -15,6 +15,8 @@ class KernelExit {
 
   // Call it at every tick. While the kernel refuses the program, hosts send sealed datagrams.
   void serve(ReplyRelay& relay, NodeId id, Time now);
+  // Null until the program serves this forwarder.
+  Handling* handling() const { return handling_; }
 
  private:
   struct Loaded;
@@ -25,6 +27,8 @@ class KernelExit {
   std::string tun_;
   Time due_;
   std::shared_ptr<Loaded> loaded_;
+  uint32_t lanes_ = 0;
+  Handling* handling_ = nullptr;
   std::optional<ExitKeys> given_;
   std::string refusal_;
   std::future<std::shared_ptr<Loaded>> work_;

@@ -44,6 +44,7 @@ class Link {
   virtual void offer_kernel(LentRoutes& /*routes*/, FloodGuard& /*guard*/, Time /*now*/) {}
   // Null while no program in the kernel carries packets.
   virtual SlotsControl* kernel_control() { return nullptr; }
+  virtual Handling* exit_handling() { return nullptr; }
   // What keeps players' packets from passing this host.
   virtual std::optional<NetworkFault> fault() const { return std::nullopt; }
   std::string total_fault() const {

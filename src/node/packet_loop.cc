@@ -166,7 +166,11 @@ void PacketLoop::watch_queues(Node& node, bool drained, Time now) {
 
 Time PacketLoop::keep_order(Time began, bool drained, Time now) {
   SlotsControl* kernel = link_.kernel_control();
-  return kernel != nullptr ? order_.on_pass(kernel->handling, began, drained, now) : Time::max();
+  Time due = Time::max();
+  for (Handling* handling : {kernel != nullptr ? &kernel->handling : nullptr, link_.exit_handling()}) {
+    if (handling != nullptr) due = std::min(due, order_.on_pass(*handling, began, drained, now));
+  }
+  return due;
 }
 
 void PacketLoop::note_pass(const Node& node, Time began, bool drained) {

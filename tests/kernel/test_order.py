@@ -118,21 +118,32 @@ def test_a_forwarders_threads_keep_the_order_of_fragmented_datagrams(tmp_path: P
                 assert_in_order(server, sizes)
 
 
-class OvertakenError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=OvertakenError)
-def test_known_issue_a_short_reply_waits_for_a_long_one_at_the_exit(tmp_path: Path) -> None:
+@pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_INET6], ids=["v4", "v6"])
+def test_a_short_reply_waits_for_a_long_one_at_the_exit(tmp_path: Path, family: int) -> None:
     with (
         one_host_lab(tmp_path, SMALLEST_TOPOLOGY + 'replies = "forwarder"\n') as lab,
-        open_flow(lab, socket.AF_INET) as (client, server),
+        open_flow(lab, family) as (client, server),
     ):
-        for _ in range(20):  # The exit's kernel may have yet to take tunnels.
-            with lab.frozen(lab.info["forwarders"][1]):
-                for size in (1460, SHORT):
-                    server.send(bytes(size))
+        own_exit = lab.info["forwarders"][1]
+
+        def kernel_count() -> int:
+            send(server, [SHORT])
+            assert_in_order(client, [SHORT])
+            return lab.status(own_exit)["counters"]["kernel_packets"]
+
+        def is_judged(sizes: list[int]) -> bool:
+            before = kernel_count()
+            wait_until(lambda: kernel_count() > before + 1, "the exit's kernel sends the replies on")
+            with lab.frozen(own_exit):
+                began = time.monotonic()
+                for number, size in enumerate(sizes):
+                    server.send(bytes([number]) * size)
                     time.sleep(0.02)
-            if [len(client.recv(9999)) for _ in range(2)] == [SHORT, 1460]:
-                raise OvertakenError
-            time.sleep(0.5)
+            came = [client.recv(9999)[0] for _ in sizes]
+            if time.monotonic() - began > 0.12:  # The host may have turned to another exit.
+                return False
+            assert came == [0, 1, 2]
+            return True
+
+        wait_until(lambda: is_judged([1460, SHORT, SHORT]), "a pause is short enough")
+        wait_until(lambda: is_judged([FRAGMENTED, SHORT, SHORT]), "a pause is short enough")

@@ -24,9 +24,26 @@ struct ExitPass {
 // A host's players are dealt into so many shares, and each share has an exit. Only the address counts, so
 // that a datagram's fragments stay together.
 constexpr uint32_t kReplyShares = 4;
-inline uint32_t share_of(const IpAddress& player) {
-  return ((player.low32() ^ load_be<uint32_t>(&player.bytes[4])) * 0x9e3779b1U >> 30) % kReplyShares;
+inline uint32_t hash_of_player(const IpAddress& player) {
+  return (player.low32() ^ load_be<uint32_t>(&player.bytes[4])) * 0x9e3779b1U;
 }
+inline uint32_t share_of(const IpAddress& player) { return (hash_of_player(player) >> 30) % kReplyShares; }
+
+// A UDP reply that fits no tunnel goes sealed, and waits for the exit's process. Its host then also sends a
+// warning: an empty tunnel that names the player's lane in place of a host. The exit's kernel leaves that
+// lane's datagrams to the process until it has caught up, as table/left_at.h describes.
+struct ReplyLanes {
+  static constexpr uint32_t kCount = 4096;
+  static constexpr uint32_t kMostExits = 64;  // In one process.
+
+  static uint32_t of(const IpAddress& player) { return hash_of_player(player) / (UINT32_MAX / kCount + 1); }
+  static NodeId name_of(uint32_t lane) { return NodeId{~lane}; }
+  // kCount or more for a host's id.
+  static uint32_t named(NodeId name) { return ~static_cast<uint32_t>(name); }
+
+  Handling handling;
+  std::array<LeftAt, kCount> left_at;
+};
 
 struct LentExit {
   ReplyWrapping wrapping;   // It lacks the token and the DSCP.
@@ -62,6 +79,11 @@ struct ExitKeys {
 
   SipKey first;
   SipKey last;
+};
+
+struct ExitEntry {
+  ExitKeys keys;
+  uint32_t lanes;  // Which of its process's ReplyLanes it has.
 };
 
 }  // namespace ff

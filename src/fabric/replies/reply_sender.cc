@@ -2,13 +2,12 @@
 
 #include <atomic>
 
-#include "hashing/mix.h"
-
 namespace ff {
 namespace {
 
-// A sealed datagram waits for its exit's thread, and a tunnel would overtake it meanwhile.
+// A sealed datagram waits for its batch, and a tunnel would overtake it meanwhile.
 constexpr Duration kSealedReplyWaits = 10ms;
+static_assert(2 * kSealedReplyWaits < std::chrono::nanoseconds{LeftAt::kFragmentsTakeNs});
 // The rest of its life is for the trips, and for the exit's queue.
 constexpr Duration kPassIsFreshFor = ExitPass::kLasts - kKernelLease;
 
@@ -31,13 +30,22 @@ void ReplySender::send_to_player(const IpAddress& player, Bytes packet) {
   if (memory_ != nullptr) {
     const LentExit& lent = memory_->table->exits[memory_->table->of_share[share]];
     const Packet parsed = parse_packet(packet, Direction::kToClient);
-    Time& sealed_until = sealed_until_[remix(player.low32()) % sealed_until_.size()];
+    lanes_.resize(ReplyLanes::kCount);
+    Time& sealed_until = lanes_[ReplyLanes::of(player)].sealed_until;
     const bool is_tcp = parsed.kind == PacketKind::kTcp;
     const bool fits = pass != 0 && parsed.kind <= PacketKind::kUdp && packet.size() <= lent.largest_packet;
     if (fits && (is_tcp || node_.now() >= sealed_until)) return tunnel(lent, parsed);
     if (!fits && !is_tcp) sealed_until = node_.now() + kSealedReplyWaits;
+    if (!is_tcp && pass != 0 && lent.largest_packet != 0) warn(lent, ReplyLanes::of(player));
   }
   node_.transport.send(exit->id, msg::Reply{pass, packet});
+}
+
+void ReplySender::warn(LentExit exit, uint32_t lane) {
+  if (node_.now() < lanes_[lane].warned_until) return;
+  lanes_[lane].warned_until = node_.now() + kSealedReplyWaits;
+  exit.wrapping.header.host = ReplyLanes::name_of(lane);
+  tunnel(exit, {});
 }
 
 // The host's kernel sends it as it sends its own, so the two keep their order and meet the same filters.

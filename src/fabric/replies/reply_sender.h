@@ -42,11 +42,17 @@ class ReplySender final : public Ports {
   void serialize(Archive& archive) { archive(choice_, last_hope_at_); }
 
  private:
+  struct Lane {
+    Time sealed_until{};
+    Time warned_until{};
+  };
+
   void review();
   uint32_t fresh_pass(const ExitChoice::Candidate& candidate) const;
   LentExit describe(const ExitChoice::Candidate& candidate, Peer& peer);
   void publish();
   void ask_for_passes();
+  void warn(LentExit exit, uint32_t lane);
   void tunnel(const LentExit& exit, const Packet& packet);
 
   Node& node_;
@@ -59,7 +65,7 @@ class ReplySender final : public Ports {
   bool has_no_exit_ = false;
   std::optional<Time> last_hope_at_;  // On the awake clock.
   absl::flat_hash_map<NodeId, ExitMemory::Way> ways_;
-  std::array<Time, 256> sealed_until_{};  // By a hash of the player's address.
+  std::vector<Lane> lanes_;  // Empty until the first reply.
   std::vector<uint8_t> wrapped_;
   uint16_t tunnels_ = 0;
 };
