@@ -50,5 +50,15 @@ TEST_F(PassedOnTest, TheyAreTakenAndNothingElseOfThatId) {
   EXPECT_EQ(dropped(), 2U);
 }
 
+// They meet no replay window, so only the datagram's name stops a copy.
+TEST_F(PassedOnTest, AReplayedOneReachesItsServerOnce) {
+  const Ballot present = Ballot{} + 1min + (fabric_.now - fuzzing::kStart);
+  const msg::Passed passed{present, packet_, {.id = 1, .at_ms = static_cast<uint64_t>(present)}};
+  for (int copies = 0; copies < 8; ++copies, fabric_.run_for(100ms))
+    deliver(passed, Transport::sequence_at(1s));
+  EXPECT_EQ(fabric_.count(Counter::kPlayerPackets), 8U);
+  EXPECT_EQ(fabric_.to_servers.size(), 1U);
+}
+
 }  // namespace
 }  // namespace ff
