@@ -15,8 +15,20 @@ answers it unless it has read further in etcd than the ingress, and the reset th
 **Failed.** The check's own timer first woke every lookup, which put off the second read of a lagging home, and one UDP flow was refused. It now wakes only a lookup
 that waits for nothing else.
 
-**Still open.** The model shows two cases. The old homes may have a stale vote of a dead host for the tuple, and asking before each such reset is the cost above.
-Or a deposit may have stood in for the very host that is asked, which only asking every host would cover. The first has
-`KnownIssuePastQuorum.ResetsNoLaterConnectionForADeadHostsStaleVote`. An untried cure is one check for each shard and death, in place of each connection.
-
 **Test.** `UnawareHolder.NorIfTheyMissNobody`.
+
+## The hosts tell the old homes
+
+The model shows two more cases. The old homes may have a stale vote of a dead host for the tuple, and asking before each such reset is the cost above.
+Or a deposit may have stood in for the very host that is asked, which only asking every host would cover.
+
+**Fix.** Both need homes that do not know of the rebuild, and its hosts do know. So a host whose monitor has lagged behind a rebuild for 2 s sends it those shards' seats,
+16 with each view. That is the `Config` that any node may send at any time, so no rule changes, and the model neither.
+
+**Cost.** Up to 320 small messages a second from each host to a monitor that lacks etcd after a rebuild.
+
+**Still open.** News can be lost, so this narrows the gap and proves nothing. Of 15 ways to keep the simulator's hosts from etcd or from the old homes, one still resets a
+connection: a quorum of old homes hears no host of its own sites. That is `KnownIssuePastQuorum.ResetsNobodyThoughNoHostOfItsOwnSitesTellsIt`. One check for each shard
+and death would cover it, but would make every dead host's resets wait for another host. It was not built.
+
+**Test.** `UnawareHolder.ResetsNoLaterConnectionForADeadHostsStaleVote`, which was an expected failure.

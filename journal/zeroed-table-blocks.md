@@ -7,6 +7,9 @@ Zeroed minimum epochs are filled again from the first membership, as a new host'
 
 A checksum would also see changed bytes, but would cost a pass over the hold for each packet, and a new format.
 
-**Cost.** None. Zeroed replay marks still go unnoticed, so a datagram that the network has doubled across that restart could pass twice.
+Zeroed replay marks could let a datagram pass twice, if the network doubled it across that restart. So the last, unused mark now counts the others, and a table that has fewer is given up too.
+The count lags by a beat, since a table on a disk is written from its end, and a kill in between must not pass for damage.
+
+**Cost.** None. A loss of the marks' very last block goes unnoticed, but that is in use only after some 12,000 senders.
 
 **Tests.** `ATableWithAZeroedBlock`, `TableFileTest.IsRefusedIfItIsCutAtAnyBlock` and `test_a_table_whose_holds_are_zeroed_starts_afresh`.

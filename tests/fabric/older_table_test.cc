@@ -192,6 +192,21 @@ TEST(ATableWithAZeroedBlock, KeepsEveryHoldOrIsGivenUp) {
   EXPECT_LT(given_up, 15U) << "the last blocks were unused";
 }
 
+TEST(ATableWithAZeroedBlock, KeepsEveryReplayMarkOrIsGivenUp) {
+  constexpr size_t kBlock = 2 * sizeof(ReplayMarks::Record);
+  for (const size_t at : {size_t{0}, kBlock, 4 * kBlock}) {
+    DoubtedTable host;
+    host.has_witness = true;
+    host.open_flows(200ms);
+    const Owned whole = host.save();
+    Owned damaged = whole;
+    const size_t marks = HoldTable::fixed_parts(whole, host.fabric.settings).back().size();
+    std::ranges::fill(std::span(damaged).last(marks).subspan(at, kBlock), 0);
+    ASSERT_EQ(damaged == whole, at > kBlock);
+    EXPECT_EQ(host.takes_up(damaged), damaged == whole) << at;
+  }
+}
+
 TEST(ATableWithAZeroedBlock, AdmitsNoEarlierEpochThanBefore) {
   DoubtedTable host;
   const size_t bytes = host.fabric.settings.shards * sizeof(Revision);

@@ -11,7 +11,8 @@ namespace ff {
 
 class ReplayMarks {
  public:
-  // Part of the agent's table format. Records are used in order.
+  // Part of the agent's table format. Records are used in order. Until the last is, its first number
+  // counts the others, or is 0 in the tables of earlier releases.
   struct Record {
     NodeId sender;
     std::array<uint64_t, kChannels> next;
@@ -20,6 +21,16 @@ class ReplayMarks {
   ReplayMarks(std::span<Record> records, const Peers& peers) : records_(records), peers_(peers) {
     for (; used_ < records.size() && records[used_].sender != NodeId::kNone; ++used_)
       by_sender_[records[used_].sender] = &records[used_];
+    const Record& last = records.back();
+    has_lost_records_ = used_ < (last.sender != NodeId::kNone ? records.size() : last.next[0]);
+  }
+
+  // Some have been wiped out, as by a fault of the disk.
+  bool has_lost_records() const { return has_lost_records_; }
+  // Called once a beat. The count lags by one, so that it reaches a disk only after its records.
+  void count() {
+    if (used_ < records_.size() && records_.back().next[0] < counted_) records_.back().next[0] = counted_;
+    counted_ = used_;
   }
 
   // Null if every record is a sender's that is not known to be retired.
@@ -47,6 +58,8 @@ class ReplayMarks {
   std::span<Record> records_;
   const Peers& peers_;
   size_t used_ = 0;
+  size_t counted_ = 0;
+  bool has_lost_records_ = false;
   absl::flat_hash_map<NodeId, Record*> by_sender_;
 };
 
