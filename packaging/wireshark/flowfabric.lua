@@ -104,6 +104,7 @@ local MESSAGES = {
   { "Settle", "id flow:flow host" },
   { "Settled", "id host" },
   { "Reused", "id" },
+  { "HalfOpen", "flow:flow route:Route is_so spread" },
 }
 local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.

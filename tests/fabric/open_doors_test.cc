@@ -18,14 +18,60 @@ TEST(KnownIssueOneKey, AHostCannotResetAnotherHostsPlayer) {
   expect_known_issue("was reset", [&] { EXPECT_TRUE(fabric.to_players.empty()) << "the player was reset"; });
 }
 
-TEST(KnownIssueForgedFlows, DrawNoMoreThanTheirSynsAtAHostsDeath) {
-  constexpr uint16_t kSyns = 1000;
-  WiredFabric fabric;
-  for (uint16_t port = 1; port <= kSyns; ++port, fabric.run_for(1ms))
-    fabric.from_player(1, tcp_packet(flow_from(port, Protocol::kTcp), {.seq = 1, .flags = tcp::kSyn}));
-  fabric.frozen = {6};
-  fabric.run_for(10s);
-  expect_known_issue("amplify", [&] { EXPECT_LE(fabric.to_players.size(), kSyns) << "the probes amplify"; });
+struct ForgedSyns {
+  static constexpr uint16_t kSyns = 15'000;
+
+  ForgedSyns() {
+    for (uint16_t port = 1; port <= kSyns; ++port) {
+      fabric.from_player(1, tcp_packet(flow_of(port), {.seq = 1, .flags = tcp::kSyn}));
+      if (port % 10 == 0) fabric.run_for(port < kSyns ? 1ms : 100ms);
+      for (const WiredFabric::Sent& sent : std::exchange(fabric.to_servers, {}))
+        fabric.answer_as_server(parse_packet(sent.bytes, Direction::kToServer), 70);
+    }
+  }
+
+  static Flow flow_of(uint16_t port) {
+    Flow flow = flow_from(port, Protocol::kTcp);
+    flow.client.address = IpAddress::v4((10U << 24) + port);
+    return flow;
+  }
+  size_t packets_after_a_death(Duration span) {
+    fabric.to_players.clear();
+    fabric.frozen = {6};
+    fabric.run_for(span);
+    return fabric.to_players.size();
+  }
+
+  WiredFabric fabric{500'000};
+};
+
+TEST(ForgedFlows, DrawNoMoreThanTheirSynsAtAHostsDeath) {
+  ForgedSyns flood;
+  flood.fabric.run_for(6s);
+  EXPECT_LE(flood.packets_after_a_death(70s), ForgedSyns::kSyns);
+}
+
+TEST(ForgedFlows, TakeNoProbeFromClientsWhoseHandshakesEndedLate) {
+  ForgedSyns flood;
+  flood.fabric.run_for(10s);
+  std::set<uint16_t> unprobed;
+  for (uint16_t port = 1; port <= ForgedSyns::kSyns; port += 10) {
+    const Flow flow = ForgedSyns::flow_of(port);
+    flood.fabric.from_player(1, tcp_packet(flow, {.seq = 2, .ack = 71, .flags = tcp::kAck}));
+    if (flood.fabric.agent(6)->backend_of(flow)) unprobed.insert(port);
+  }
+  ASSERT_GT(unprobed.size(), 400U);
+  flood.fabric.run_for(1500ms);
+  flood.packets_after_a_death(1s);
+  for (const Owned& sent : flood.fabric.to_players)
+    unprobed.erase(parse_packet(sent, Direction::kToClient).flow.client.port);
+  EXPECT_EQ(unprobed.size(), 0U);
+}
+
+TEST(KnownIssueForgedFlows, OfAHostsLastSecondsDrawNoMoreThanTheirSyns) {
+  ForgedSyns flood;
+  const size_t drawn = flood.packets_after_a_death(10s);
+  expect_known_issue("amplify", [&] { EXPECT_LE(drawn, ForgedSyns::kSyns) << "the probes amplify"; });
 }
 
 TEST(KnownIssueForgedFlows, ThatSendTwiceLeaveRoomForPlayers) {

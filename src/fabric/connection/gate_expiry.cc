@@ -13,6 +13,7 @@ constexpr size_t kShortestDatagram = 28;
 
 constexpr Seconds kQuietAfterLeast{2};
 constexpr Seconds kQuietAfterMost{20};
+constexpr Seconds kHandshakeTakes{4};  // A server has sent its SYN-ACK three times by then.
 
 bool is_overdue(const Hold& hold, Seconds now) {
   return !hold.flow.is_tcp() &&
@@ -61,6 +62,7 @@ size_t GateExpiry::sweep(size_t stripe) {
   if (first == end) return 0;
   visit_at_.resize(records.size());
   is_overdue_.resize(records.size());
+  is_half_open_.resize(records.size());
   const Seconds now = to_seconds(node_.now());
   const bool visits_all =
       has_affinity(node_.settings) || lent_.is_moving() || removed_.is_new(sweeper_.laps());
@@ -99,6 +101,7 @@ Seconds GateExpiry::rest_of(const Hold& hold, Seconds now) const {
   constexpr Seconds kLongest = VisitTime::kLongestRest;
   static_assert(kLongest < kAfterLastPacket);
   if (!hold.flow.is_tcp() || removed_.has(hold)) return {};
+  if (hold.unconfirmed() && hold.connecting()) return {};
   // The kernel may take a connection only so far past its record.
   if (hold.open() && (hold.lagging || (hold.lent && hold.heard_at + Seconds{1} >= now))) return {};
   return std::clamp(hold.open() ? Keepalives::due_at(hold) : hold.ends_at(), now, now + kLongest) - now;
@@ -109,7 +112,7 @@ void GateExpiry::visit(Hold& hold, Seconds now) {
   if (removed_.is_due(hold, sweeper_.laps(), now)) end_on_removed_address(hold);
   if (hold.open()) tcp_.keepalives.keep_alive(hold, now, view_.quorum_in_sight());
   tcp_.lost_resets.ask_if_lagging(hold);
-  if (!hold.flow.is_tcp()) sweep_udp(hold, now);
+  hold.flow.is_tcp() ? tell_if_half_open(hold, now) : sweep_udp(hold, now);
   if (residents_.is_due(hold)) homes_.announce_resident(hold);
   if (hold.ended(now)) lent_.take_back(hold);  // A last packet may just have kept it.
 }
@@ -185,6 +188,14 @@ void GateExpiry::keep_through_block(Hold& hold) const {
   if (hold.unconfirmed() && hold.heard_at == hold.udp.first_heard_at) return;
   hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
   hold.udp.excused_at = to_seconds(node_.now());
+}
+
+void GateExpiry::tell_if_half_open(const Hold& hold, Seconds now) {
+  const bool is_so = hold.unconfirmed() && hold.connecting() && now >= hold.last_syn_at() + kHandshakeTakes;
+  const size_t record = table_.record_of(hold);
+  if (is_so && !is_half_open_[record] && !half_open_notices_.take(node_.now())) return;
+  if (is_so != is_half_open_[record]) homes_.announce_half_open(hold, is_so);
+  is_half_open_[record] = is_so && !hold.ended(now);
 }
 
 // A UDP flow that has been quiet for longer than it was active has most likely ended, and must not hold up

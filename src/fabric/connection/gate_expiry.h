@@ -65,6 +65,7 @@ class GateExpiry {
   void count_as_overdue(const Hold& hold, bool is_overdue);
   bool must_make_room(const Hold& hold) const;
   void shed(Hold& hold, Seconds now);
+  void tell_if_half_open(const Hold& hold, Seconds now);
   void tell_if_quiet(Hold& hold, Seconds now);
   void count_unsent_error(Hold& hold, Seconds now);
   bool may_be_given_away(const Flow& flow) const;
@@ -82,9 +83,11 @@ class GateExpiry {
   const Backends& backends_;
   const HostView& view_;
   Sweeper sweeper_;
-  std::vector<VisitTime> visit_at_;  // By record, like the next.
+  std::vector<VisitTime> visit_at_;  // By record, like the next two.
+  std::vector<bool> is_half_open_;   // As far as the homes have been told.
   std::vector<bool> is_overdue_;
   std::vector<size_t> overdue_by_backend_ = std::vector<size_t>(kMaxBackendsPerHost);
+  TokenBucket half_open_notices_{20'000, 2'000};  // A flood's holds lie together.
   std::vector<Hold*> due_;
   std::vector<Hold*> ended_;
   Residents residents_{node_, sweeper_};

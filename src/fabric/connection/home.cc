@@ -149,6 +149,12 @@ void Home::on_finished(const msg::Finished& finished) {
   votes_.finish(key, finished.host, finished.isn);
 }
 
+void Home::on_half_open(const msg::HalfOpen& news) {
+  const Key key = node_.hasher.key(news.flow);
+  spread(key.shard, news.route.host, news);
+  half_open_.set(key, news.route, news.is_so);
+}
+
 // Pages come in the table's own order, so in a small table they would all crowd into its first slots. The
 // first page's share of the range tells how many entries will follow.
 void Home::make_room_for_shard(const msg::Page& page) {

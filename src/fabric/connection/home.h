@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/connection/auditor.h"
+#include "fabric/connection/half_open_holds.h"
 #include "fabric/connection/home_limits.h"
 #include "fabric/connection/route_waiters.h"
 #include "fabric/recovery/depositor.h"
@@ -27,6 +28,7 @@ class Home {
   void on_propose(Peer& from, const msg::Propose& propose);
   void on_routed(Peer& from, const msg::Routed& routed);
   void on_finished(const msg::Finished& finished);
+  void on_half_open(const msg::HalfOpen& news);
   void on_release(const msg::Release& release);
   void on_absent(const Peer& host, const msg::Absent& absent);
   void on_read(Peer& from, const msg::Read& read, Channel channel);
@@ -46,6 +48,9 @@ class Home {
 
   // Whether its votes for the shard count toward a quorum's answer.
   bool is_witness(ShardId shard) const;
+  bool is_half_open(const Flow& flow, Route route) {
+    return half_open_.has_any() && half_open_.has(node_.hasher.key(flow), route);
+  }
   uint64_t sought_hosts() const { return auditor_.sought_hosts(); }
 
   Seats& seats() { return seats_; }
@@ -94,6 +99,7 @@ class Home {
   Auditor auditor_;
   Depositor depositor_{node_, seats_, transfers_, votes_};
   RouteWaiters waiters_{node_};
+  HalfOpenHolds half_open_;
   Bars bars_{node_};
   HomeLimits limits_{node_, votes_};
   std::deque<Early> early_;

@@ -46,6 +46,10 @@ void HomeNotices::announce_close(const Hold& hold) {
   tell_homes(hold, msg::Finished{hold.flow, node_.self.id, hold.isn, true});
 }
 
+void HomeNotices::announce_half_open(const Hold& hold, bool is_so) {
+  tell_homes(hold, msg::HalfOpen{hold.flow, {node_.self.id, hold.id}, is_so, true});
+}
+
 // A second's flows lie together in the table, so the sweep finds them all at once. Told at that pace, their
 // homes would fall behind until they suspected each other.
 Time HomeNotices::announce_quiet() {

@@ -23,6 +23,7 @@ class HomeNotices {
   void announce_unless_answered(const Hold& hold);
   void announce_resident(const Hold& hold);
   void announce_close(const Hold& hold);
+  void announce_half_open(const Hold& hold, bool is_so);
   void announce_quiet_soon(const Hold& hold) { gone_quiet_.emplace_back(&hold, hold.id); }
   // The tuple must have no hold.
   void release(const Key& key);

@@ -138,6 +138,12 @@ struct Finished {  // The TCP client that began with `isn` has closed, and needs
   uint32_t isn;
   bool spread;
 };
+struct HalfOpen {  // Whether that hold's handshake is overdue: see fabric/connection/half_open_holds.h.
+  Flow flow;
+  Route route;
+  bool is_so;
+  bool spread;
+};
 struct Release {
   Flow flow;
   NodeId host;

@@ -222,7 +222,8 @@ void Prober::probe_targets() {
     const auto& [flow, vote] = targets_.back();
     // A client that is still connecting would answer with a RST, which closes its NAT's mapping.
     const bool may_be_connecting = !vote.has_server_isn && node_.clocks.ballot() < vote.ballot() + kDeadline;
-    if (flow.is_tcp() && !may_be_connecting)
+    if (flow.is_tcp() && !may_be_connecting &&
+        (!home_.is_half_open(flow, vote.route()) || half_open_probes_.take(node_.now())))
       node_.notifier.probe(flow, vote.isns(), Counter::kProbeDyingHost);
     // Even with no route: the host may have replied, and died before it could announce one.
     if (!flow.is_tcp()) on_silent_client_(node_.hasher.key(flow), vote.route());

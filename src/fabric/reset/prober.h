@@ -89,6 +89,7 @@ class Prober {
   std::optional<Pass> current_;
   std::vector<Target> targets_;
   TokenBucket allowance_;
+  TokenBucket half_open_probes_{50, 100};  // For the few real clients all of whose ACKs were lost.
   // Most quiet UDP flows have ended, and they may outnumber the others a hundredfold. Those beyond this get
   // only the time that is spare.
   TokenBucket quiet_flows_{2'000, 2'000};

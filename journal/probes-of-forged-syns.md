@@ -1,0 +1,18 @@
+# Forged SYNs drew a minute of probes
+
+**Found by** the model-labelled tester of the core's fixes. One of three sites was lost after 1,000 forged SYNs, and their addresses got 23 times the flood's bytes.
+
+**Cause.** A home does not hear whether a handshake has ended. So it probed each forged SYN of the last 145 s like a silent player.
+
+**Fix.** The gate tells the homes of a handshake that is unfinished 4 s after its last SYN (`HalfOpen`), and takes that back if it ends after all. A home sends those 50 probes a second in all.
+A vote has no bit to spare, so the home keeps hashes beside the table. If the first message is lost, the address is probed as before.
+
+We did not use `Finished` for this, since a client whose ACKs were all lost believes that it is connected, and would never be probed. Nor the budget for answers, which a lost site's real players would exhaust.
+
+**Cost.** A new message, which 0.5.0 skips, and up to 4 MiB at a home. The gate's sweep visits unfinished handshakes in every lap.
+In a flood, a silent client may go unprobed if its handshake took over 4 s and the homes have not yet heard of its end. It is reset at its next packet.
+
+**What is left.** The SYNs of the host's last 5 s, which is the tester's own case. A real client may have connected in the host's last moment, and is owed its probes for a minute behind a slow router.
+To announce every handshake's end would shrink the 5 s to a round trip, for one more message to every site for each connection. It was not built.
+
+**Tests.** `ForgedFlows.*`, and `KnownIssueForgedFlows.OfAHostsLastSecondsDrawNoMoreThanTheirSyns` for what is left.
