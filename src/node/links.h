@@ -19,6 +19,7 @@ class ForwarderPrograms;
 class HostServers;
 class LentRoutes;
 class ReplyRelay;
+struct Handling;
 struct SlotsControl;
 
 // Its packets come from the players if it is a forwarder's, and from the game servers if an agent's.

@@ -18,8 +18,7 @@ class HalfOpenHolds {
     Row& row = rows_[key.hash];
     std::ranges::replace(row, tag_of(key, route), 0U);
     if (!is_half_open) return;
-    std::shift_right(row.begin(), row.end(), 1);
-    row.front() = tag_of(key, route);
+    row = {tag_of(key, route), row[0], row[1], row[2]};
     has_any_ = true;
   }
   bool has_any() const { return has_any_; }
