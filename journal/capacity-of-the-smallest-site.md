@@ -8,6 +8,6 @@
 
 **Fix.** It takes that of the smallest site of the best majority.
 
-**Cost.** The smallest sites' tables may now fill with unconfirmed flows in a flood. A drill still excuses every refusal that a forwarder calls busy, so the test counts refusals itself.
+**Cost.** A flood could then [fill the smallest sites](flood-and-a-small-site.md). A drill still excuses every refusal that a forwarder calls busy, so the test counts refusals itself.
 
 **Tests.** `test_nobody_is_refused_while_a_majority_of_the_sites_has_room[few-forwarders]`: 7,036 refusals before, and none now.

@@ -85,6 +85,7 @@ class Partial {
   }
 
   const Key& key() const { return key_; }
+  void start_again(Time now) { started_ = now; }
   Time started() const { return started_; }
   size_t cost_bytes() const { return cost_bytes_ + header_.size(); }
   void each(Reassembly::Visit visit) const {
@@ -128,6 +129,7 @@ struct Reassembly::State {
 
   size_t max_bytes = 0;
   Duration patience{};
+  AgeFrom age_from{};
   std::list<Partial> partials;  // Oldest first.
   absl::flat_hash_map<Key, Position> index;
   size_t used_bytes = 0;
@@ -160,8 +162,9 @@ struct Reassembly::State {
   }
 };
 
-Reassembly::Reassembly(size_t max_bytes, Duration patience)
-    : state_(std::make_unique<State>(State{.max_bytes = max_bytes, .patience = patience})) {}
+Reassembly::Reassembly(size_t max_bytes, Duration patience, AgeFrom age_from)
+    : state_(std::make_unique<State>(
+          State{.max_bytes = max_bytes, .patience = patience, .age_from = age_from})) {}
 
 Reassembly::~Reassembly() = default;
 
@@ -177,6 +180,10 @@ std::optional<Bytes> Reassembly::add(const Packet& fragment, Time now, uint64_t 
   const bool consistent = partial->add(fragment, ip, stamp);
   state.used_bytes += partial->cost_bytes() - cost_before;
   if (consistent && !partial->complete()) {
+    if (state.age_from == AgeFrom::kLatestPiece && partial->cost_bytes() != cost_before) {
+      partial->start_again(now);
+      state.partials.splice(state.partials.end(), state.partials, partial);
+    }
     state.trim(now);
     return std::nullopt;
   }

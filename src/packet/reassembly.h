@@ -15,13 +15,15 @@ class Reassembly {
  public:
   struct Piece {
     Bytes packet;
-    Time began;      // When its packet's first piece came.
+    Time began;      // Its packet's age counts from then.
     uint64_t stamp;  // The caller's.
   };
   using Visit = absl::FunctionRef<void(const Piece&)>;
 
+  enum class AgeFrom : uint8_t { kFirstPiece, kLatestPiece };
+
   // An unfinished packet is forgotten after `patience`, or, oldest first, when `max_bytes` are in use.
-  Reassembly(size_t max_bytes, Duration patience);
+  Reassembly(size_t max_bytes, Duration patience, AgeFrom age_from = AgeFrom::kFirstPiece);
   ~Reassembly();
 
   // The whole packet if `fragment` completes one. The bytes are valid until the next call.

@@ -3,6 +3,7 @@
 
 #include "packet/fragment.h"
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -52,6 +53,36 @@ TEST(Fragments, OfADeliveredDatagramNeverJoinTheNextWithItsId) {
       ASSERT_TRUE(payloads == (std::vector{Owned(2000, 1), Owned(2000, 2)})) << "id " << id;
     }
   }
+}
+
+TEST(Fragments, FromASlowUplinkKeepTheirPlaceInTheFlow) {
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  WiredFabric fabric;
+  fabric.from_player(1, udp_packet(flow));
+  for (uint32_t id = 1; id <= 24; ++id) {
+    fabric.run_for(200ms);
+    fabric.to_servers.clear();
+    for_each_fragment(udp_packet(flow, 6000), id, [&](Bytes piece) {
+      fabric.run_for(24ms);
+      fabric.from_player(1, piece);
+    });
+    fabric.from_player(1, udp_packet(flow));
+    fabric.run_for(200ms);
+    ASSERT_EQ(fabric.to_servers.size(), 2);
+    EXPECT_GT(fabric.to_servers.front().bytes.size(), 6000) << "id " << id;
+  }
+}
+
+TEST(KnownIssueLongestDatagram, OpensAFlow) {
+  constexpr size_t kLongestUdpPayload = 65'507;
+  WiredFabric fabric;
+  for_each_fragment(udp_packet(flow_from(1, Protocol::kUdp, /*v4=*/false), 65'380), 1,
+                    [&](Bytes piece) { fabric.from_player(1, piece); });
+  fabric.run_for(200ms);
+  ASSERT_EQ(fabric.to_servers.size(), 1);
+  size_t longest = 0;
+  for (const WiredFabric::Sent& sent : fabric.tapped) longest = std::max(longest, sent.bytes.size());
+  expect_known_issue("no socket", [&] { EXPECT_LE(longest, kLongestUdpPayload) << "no socket sends that"; });
 }
 
 TEST(Fragments, KeepTheirPlaceInTheFlowInEitherOrderAndAfterALoss) {

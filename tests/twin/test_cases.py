@@ -34,6 +34,12 @@ def test_nobody_is_refused_while_a_majority_of_the_sites_has_room(name: str, tmp
     assert run(name, tmp_path)["connections"]["refused"] == 0
 
 
+def test_a_flood_does_not_fill_a_small_site(tmp_path: Path) -> None:
+    figures = run("flood-and-a-small-site", tmp_path)
+    assert figures["counters"]["forwarders"]["refused_connections"]["table_full"] == 0
+    assert figures["connections"]["refused"] <= 30  # So many come while the router follows the loss.
+
+
 def test_a_full_table_makes_no_open_connection_late(tmp_path: Path) -> None:
     demand_deadlines("full-home", tmp_path)
 

@@ -48,7 +48,7 @@ class Joiner {
   Node& node_;
   MeetingPlace joiner_of_;
   // Of the router's pieces: those whose rest may be right behind them, and the others, until the next tick.
-  Reassembly begun_{kPlaceBytes, kDeadline};
+  Reassembly begun_{kPlaceBytes, kDeadline, Reassembly::AgeFrom::kLatestPiece};
   Reassembly leaving_{kPlaceBytes, kDeadline};
   Reassembly as_local_home_{kPlaceBytes, kDeadline};
   Reassembly as_last_home_{kPlaceBytes, kDeadline};

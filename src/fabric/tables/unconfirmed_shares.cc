@@ -17,8 +17,11 @@ constexpr double kBeyondARush = 500;  // Of the recent SYNs: 2,000 a second.
 
 }  // namespace
 
-void UnconfirmedShares::Places::refill(double room, double share, double part_of_lifetime) {
-  limit = std::max((room + used) * share, kFewestPlaces);
+// A small site that real players have filled must not close the others. But a flood must not fill it, since
+// its own players need it, and so may every quorum after a loss.
+void UnconfirmedShares::Places::refill(const Room& room, double share, double part_of_lifetime) {
+  const double sparing = std::max(room.in_smallest + used, room.smallest / 2);
+  limit = std::max(std::min(room.in_majority + used, sparing) * share, kFewestPlaces);
   used = std::max(used - std::max(used, limit) * part_of_lifetime, 0.0);
   credit = std::min(credit + kCreditPerSecond * kBeat / 1s, kMostCredit);
 }
@@ -82,7 +85,8 @@ bool UnconfirmedShares::is_flooded(bool familiar) {
 
 // Ours tell how full the other sites' homes are. A connection needs room in only a majority of the sites,
 // and each gate keeps shares of its own.
-double UnconfirmedShares::room_for_this_ingress(const Votes& votes, Protocol protocol) const {
+UnconfirmedShares::Room UnconfirmedShares::room_for_this_ingress(const Votes& votes,
+                                                                 Protocol protocol) const {
   const size_t shards = node_.settings.shards;
   size_t ingresses = 0;
   absl::InlinedVector<size_t, kMaxSites> homes;
@@ -91,11 +95,15 @@ double UnconfirmedShares::room_for_this_ingress(const Votes& votes, Protocol pro
     if (!site.forwarders->empty()) homes.push_back(std::min(shards, site.forwarders->size()));
   }
   std::ranges::sort(homes, std::greater());
+  if (homes.empty()) homes.push_back(1);
   const size_t needed = std::min(homes.size(), node_.settings.roll().majority());
-  const size_t capacity = votes.limit(protocol) * (needed == 0 ? 1 : homes[needed - 1]);
   const size_t flows = own_seats_ == 0 ? 0 : votes.active(protocol) * shards / own_seats_;
-  return static_cast<double>(capacity - std::min(flows, capacity)) /
-         static_cast<double>(std::max<size_t>(ingresses, 1));
+  const auto part_left = [&](size_t site_homes, size_t taken) {
+    const size_t capacity = votes.limit(protocol) * site_homes;
+    return static_cast<double>(capacity - std::min(taken, capacity)) /
+           static_cast<double>(std::max<size_t>(ingresses, 1));
+  };
+  return {part_left(homes[needed - 1], flows), part_left(homes.back(), flows), part_left(homes.back(), 0)};
 }
 
 void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
@@ -113,7 +121,7 @@ void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
       own_seats_ += seats.mine(static_cast<ShardId>(shard)) ? 1 : 0;
   }
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
-    const double room = room_for_this_ingress(votes, protocol);
+    const Room room = room_for_this_ingress(votes, protocol);
     const std::chrono::duration<double> lifetime = protocol == Protocol::kTcp ? kSpan + kMargin : kUdpIdle;
     places(protocol, Share::kCommon).refill(room, kCommonShare, kBeat / lifetime);
     places(protocol, Share::kRepeaters).refill(room, kRepeatersShare, kBeat / lifetime);

@@ -50,6 +50,13 @@ class UnconfirmedShares {
   static constexpr double kMostCredit = 16384;
   static constexpr double kOverdraft = 1.0 / 4;
 
+  // This ingress's part of each.
+  struct Room {
+    double in_majority;  // What is free in the smallest site of the best majority.
+    double in_smallest;  // The same in the smallest site of all.
+    double smallest;     // That site's whole capacity.
+  };
+
   struct Places {
     double limit = std::numeric_limits<uint32_t>::max();  // Until the first tick.
     double used = 0;
@@ -59,14 +66,14 @@ class UnconfirmedShares {
 
     bool full(double overdraft = 0) const { return used + 1 > limit * (1 + overdraft); }
     bool has_credit(bool familiar) const { return credit >= (familiar ? -kOverdraft * kMostCredit : 1); }
-    void refill(double room, double share, double part_of_lifetime);
+    void refill(const Room& room, double share, double part_of_lifetime);
   };
 
   Places& places(Protocol protocol, Share share) {
     return places_[protocol == Protocol::kTcp ? 0 : 1][static_cast<size_t>(share) - 1];
   }
   double usually_confirmed() const { return std::max(syns_confirmed_, most_confirmed_); }
-  double room_for_this_ingress(const Votes& votes, Protocol protocol) const;
+  Room room_for_this_ingress(const Votes& votes, Protocol protocol) const;
 
   const Node& node_;
   std::array<std::array<Places, 3>, 2> places_;
