@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "control/block_list.h"
-#include "control/replace_file.h"
 #include "io/clock.h"
 
 namespace ff {
@@ -33,12 +32,8 @@ void BlockFile::store(const std::shared_ptr<const Blocks>& blocks) {
       record.until = std::chrono::round<std::chrono::seconds>(wall_clock() + (block.until - clock_now()));
     if (!record.has_ended()) text += encode(record) + '\n';
   }
-  try {
-    if (!text.empty() || exists(path_)) replace_file(path_, text);
-    stored_ = blocks;
-  } catch (const std::exception& error) {
-    spdlog::warn("{}", error.what());
-  }
+  text.empty() ? copy_.remove() : copy_.write(text);
+  stored_ = blocks;
 }
 
 }  // namespace ff

@@ -5,11 +5,12 @@
 #include <filesystem>
 #include <memory>
 
+#include "control/kept_copy.h"
 #include "membership/block.h"
 
 namespace ff {
 
-// It is only a copy, so a failure to read or write it is logged and no more.
+// It is only a copy, so a failure to read or write it stops nothing.
 class BlockFile {
  public:
   explicit BlockFile(const std::filesystem::path& state_dir) : path_(state_dir / "blocks") {}
@@ -19,6 +20,7 @@ class BlockFile {
 
  private:
   std::filesystem::path path_;
+  KeptCopy copy_{path_};
   std::shared_ptr<const Blocks> stored_;
 };
 

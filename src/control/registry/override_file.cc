@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "control/replace_file.h"
 #include "io/clock.h"
 
 namespace ff {
@@ -53,7 +52,7 @@ void OverrideFile::store(const Overrides& overrides, uint64_t fabric,
       value["writes"].push_back(
           {{"key", one.key}, {"value", one.value}, {"revision", one.modified}, {"deleted", one.deleted}});
     }
-    replace_file(path_, value.dump());
+    copy_.write(value.dump());
   } catch (const std::exception& error) {
     spdlog::warn("{}", error.what());
   }

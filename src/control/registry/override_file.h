@@ -3,11 +3,12 @@
 // overrides, so an agent that restarts at a restored etcd notices that they are gone.
 #pragma once
 
+#include "control/kept_copy.h"
 #include "control/registry/schema.h"
 
 namespace ff {
 
-// It is only a copy, so a failure to read or write it is logged and no more.
+// It is only a copy, so a failure to read or write it stops nothing.
 class OverrideFile {
  public:
   explicit OverrideFile(const AgentConfig& config);
@@ -22,6 +23,7 @@ class OverrideFile {
 
  private:
   std::filesystem::path path_;
+  KeptCopy copy_{path_};
   Overrides overrides_;
   std::map<std::string, int64_t> changed_at_s_;  // By the wall clock.
   uint64_t fabric_ = 0;

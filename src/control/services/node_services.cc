@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "control/config/key_file.h"
-#include "control/replace_file.h"
 
 namespace ff {
 namespace {
@@ -109,21 +108,18 @@ Config load_config(std::string_view text, const std::filesystem::path& path) {
 }
 
 ServiceReader::ServiceReader(const Config& config, bool has_kept_table)
-    : config_(config), oldest_(has_kept_table ? kept_entry(config).modified : EtcdRevision::kNone) {}
+    : config_(config),
+      oldest_(has_kept_table ? kept_entry(config).modified : EtcdRevision::kNone),
+      copy_(copy_path(config)) {}
 
 std::shared_ptr<const ServiceRecord> ServiceReader::take(const etcd::Entry& entry) {
   if (std::exchange(taken_, entry.modified) == entry.modified) return nullptr;
   if (entry.modified < oldest_) throw Refused("etcd has older services than this node had, which it keeps");
   auto record = std::make_shared<const ServiceRecord>(decode_services(entry));
   if (config_.thread != 0) return record;
-  try {
-    if (entry.exists())
-      replace_file(copy_path(config_), fmt::format("{}{} {}", copy_heading(config_),
-                                                   fmt::underlying(entry.modified), entry.value));
-    if (std::error_code absent; !entry.exists()) std::filesystem::remove(copy_path(config_), absent);
-  } catch (const std::system_error& error) {
-    spdlog::warn("{}", error.what());
-  }
+  entry.exists() ? copy_.write(fmt::format("{}{} {}", copy_heading(config_), fmt::underlying(entry.modified),
+                                           entry.value))
+                 : copy_.remove();
   return record;
 }
 

@@ -3,6 +3,7 @@
 // and its backends find their services by name.
 #pragma once
 
+#include "control/kept_copy.h"
 #include "control/services/record.h"
 
 namespace ff {
@@ -35,6 +36,7 @@ class ServiceReader {
  private:
   const Config& config_;
   const EtcdRevision oldest_;
+  KeptCopy copy_;
   std::optional<EtcdRevision> taken_;
 };
 
