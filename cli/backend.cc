@@ -68,6 +68,7 @@ DrainProgress connections_left(const json& status, const std::optional<std::stri
   for (const json& backend : status["backends"]) {
     if (only && backend["name"] != *only) continue;
     left += backend["holds"].get<uint64_t>();
+    if (only) left += backend.value("inherited_holds", uint64_t{0});
     claims += backend.value("claims", uint64_t{0});
     heard = heard && backend["draining"];
   }

@@ -58,6 +58,8 @@ class Supervisor {
   }
 
   void start_if_due() {
+    is_stopping_ = leaving_ && is_table_in_use();  // Another pod has been quicker after a crash.
+    if (is_stopping_) return;
     if (stands_by_ && is_table_in_use() && !is_locked(kLeavingFile)) start_at_ = clock_now() + kStandInAfter;
     if (clock_now() >= start_at_) start();
   }
@@ -71,12 +73,12 @@ class Supervisor {
 
   void on_signal(int signal) {
     if (signal == SIGCHLD) return reap();
-    if (signal == SIGUSR2) return is_stopping_ ? void() : start();
-    is_stopping_ |= signal != SIGHUP;
+    if (signal == SIGUSR2) return is_stopping_ || leaving_ ? void() : start();
     if (signal == SIGTERM && config_.follows_pods && !agents_.empty()) {
       spdlog::info("this pod is to end, and serves on until another has taken over");
       return call_for_successor();
     }
+    is_stopping_ |= signal != SIGHUP;
     for (const pid_t agent : agents_) kill(agent, signal);
   }
 
@@ -87,6 +89,7 @@ class Supervisor {
       if (WIFEXITED(status) && WEXITSTATUS(status) == kStatusOfBadInput)
         throw InputError("the agent cannot run with this file");
       stands_by_ |= status == 0;
+      is_stopping_ = leaving_ && status == 0;
       if (WIFSIGNALED(status))
         spdlog::error("signal {} has ended the agent, which starts again", WTERMSIG(status));
     }

@@ -221,3 +221,16 @@ def test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target(
             reload(text)
             with pytest.raises(ConnectionRefusedError):
                 exchange(player)
+
+
+def test_a_drain_waits_for_the_players_of_a_port_that_has_moved_to_its_service(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path) as lab, lab.connect(AF_INET, port=7000) as player:
+        read_greeting(player)
+        host, vips = lab.backend(1, 0), [lab.vips[AF_INET]]
+        game = tomllib.loads(Path(host["config"]).read_text())["service"][0]["name"]
+        apply(lab, service(game, vips, 1) + service("lobby", vips, 7000))
+        lab.run(HOST, PROGRAM, "backend", "add", "second", "--service", "lobby", "-c", host["config"])
+        name = lab.status(host)["name"] + "/second"
+        wait_until(lambda: name in command(lab, "backend", "list").stdout, "it is registered")
+        said = lab.run(HOST, PROGRAM, "backend", "drain", name, "--force", "--json", "-c", host["config"])
+        assert json.loads(said)["left"] == 1

@@ -258,6 +258,7 @@ def test_a_deleted_agent_serves_until_its_successor_has_come(cluster: Cluster, c
             )
         assert_go_on(crowd)
         assert agent_processes() == running
+        crash_agents(crowd)
     finally:
         cluster.scheduler.send_signal(signal.SIGCONT)
     wait_for_agents(cluster, but=before)

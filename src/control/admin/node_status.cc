@@ -231,6 +231,10 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
                         {"healthy", control.healthy[i]},
                         {"claims", control.claimed.contains(i) ? control.claimed.at(i).size() : 0},
                         {"holds", i < status.holds_by_backend.size() ? status.holds_by_backend[i] : 0}});
+    // Behind a TUN device, whoever has the port has its players.
+    if (config.agent.servers.kind == LinkKind::kTun && !own.is_former() &&
+        status.moved_holds.contains(own.service))
+      backends.back()["inherited_holds"] = status.moved_holds.at(own.service);
     const IdPlace place = own.has_service ? service.id_place : IdPlace{};
     const size_t rank = has_own_server(config, own) ? ranks[backend.service]++ : 0;
     if (const auto id = server_id(config.settings, place, status.self.id, rank))

@@ -1,6 +1,7 @@
 // What a node can say about itself and the fabric.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "fabric/base/counters.h"
@@ -76,6 +77,7 @@ struct AgentStatus {
   bool gate_is_shut = false;         // It is new, and a quorum of sites has yet to know it.
   TableStatus table{};
   std::vector<ServiceTraffic> traffic{};  // By service.
+  std::map<ServiceId, size_t> moved_holds{};
 };
 
 struct SampledFlow {

@@ -2,18 +2,23 @@
 // the hosts know which there are. A host counts its own a part at a time, since its table may have millions.
 #pragma once
 
-#include "fabric/connection/gate_parts.h"
+#include "fabric/connection/moved_holds.h"
 
 namespace ff {
 
 class DoomedConnections {
  public:
   explicit DoomedConnections(const GateParts& parts)
-      : node_(parts.node), table_(parts.table), lent_(parts.lent), backends_(parts.backends) {
+      : node_(parts.node), table_(parts.table), lent_(parts.lent), backends_(parts.backends), moved_(parts) {
     node_.services.set_host({redirects_, std::bind_front(&DoomedConnections::end_udp_flows, this)});
   }
 
-  Time tick() {
+  Time tick() { return std::min(search(), moved_.tick()); }
+  // Those that a change has spared.
+  const MovedHolds& moved() const { return moved_; }
+
+ private:
+  Time search() {
     constexpr size_t kAtOnce = 2048;
     if (!node_.services.awaits_search()) return Time::max();
     if (node_.now() < due_) return due_;
@@ -28,7 +33,6 @@ class DoomedConnections {
     return due_ = node_.now() + 1ms;
   }
 
- private:
   std::string objection() const {
     if (found_ > 0) return "live connections that would end: " + std::to_string(found_);
     for (const auto& [port, backend] : backends_.claimed()) {
@@ -61,6 +65,7 @@ class DoomedConnections {
   HoldTable& table_;
   LentHolds& lent_;
   const Backends& backends_;
+  MovedHolds moved_;
   const ServiceHarms::Redirects redirects_ = std::bind_front(&Backends::redirects, &backends_);
   EtcdRevision version_ = EtcdRevision::kNone;
   size_t next_ = 0;
