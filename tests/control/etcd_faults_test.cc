@@ -7,6 +7,7 @@
 #include "control/config/key_file.h"
 #include "control/operate/etcd_files.h"
 #include "control/registry/identity_file.h"
+#include "control/registry/rebuild.h"
 #include "io/clock.h"
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
@@ -869,6 +870,19 @@ TEST_F(EmptiedTest, ARunningNodeBarsASecondFabricWithItsKey) {
     EXPECT_TRUE(eventually([&] { return is_marked(cluster.urls()[0]); }));
     EXPECT_THAT(Node(forwarder(1)).refusal(), HasSubstr("emptied"));
   }
+}
+
+TEST_F(EmptiedTest, ANodeThatFoundedAFabricGivesWayToARebuild) {
+  const CopyReport copy = Node(forwarder()).join()->copy(/*with_entries=*/true);
+  empty();
+  Node founder(agent());
+  founder.join();
+  const std::jthread unknown_to_any_quorum([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) founder->note_new();
+  });
+  rebuild_etcd(forwarder(), copy, [](uint64_t /*writes*/) {});
+  EXPECT_TRUE(eventually([&] { return founder->view().disowned || is_marked(cluster.urls()[0]); }));
+  EXPECT_FALSE(is_marked(cluster.urls()[0]));
 }
 
 TEST_F(EmptiedTest, NoNodeThatKnowsOfTheFabricFoundsAnother) {

@@ -43,8 +43,16 @@ void LossMarker::mark_loss(const etcd::Client& witness, const WentBack& loss) co
   mark(witness, [&](Store& store) { store.record_lost_history(follower.fabric().identity, has_proof); });
 }
 
-void LossMarker::mark_gone(const etcd::Client& witness) const {
-  mark(witness, [&](Store& store) { store.record_lost_fabric(follower.fabric()); });
+void LossMarker::mark_gone(const etcd::Client& witness, bool is_new) const {
+  mark(witness, [&](Store& store) {
+    // After the fabric's record is read, or a rebuild could end in between.
+    store.record_lost_fabric(follower.fabric(), [&] {
+      const std::string key = store.keys().rebuilt();
+      if (!is_new || !store.client().run(etcd::Txn().read(key)).find(key).exists()) return true;
+      give_way();
+      return false;
+    });
+  });
 }
 
 // The other members may be a healthy cluster that this one has left.

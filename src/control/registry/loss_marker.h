@@ -8,7 +8,9 @@ namespace ff {
 
 struct LossMarker {
   void mark_loss(const etcd::Client& witness, const WentBack& loss) const;
-  void mark_gone(const etcd::Client& witness) const;
+  // A node that `is_new` may have founded its fabric in an emptied etcd. It gives way to one that is rebuilt
+  // there.
+  void mark_gone(const etcd::Client& witness, bool is_new = false) const;
   // True once etcd has been rebuilt. False at `ending`, or if it is the node that was misled.
   bool keep_marked(const etcd::Client& witness) const;
 
@@ -20,6 +22,7 @@ struct LossMarker {
   std::function<bool()> has_followed;  // The node has had a membership, and not only a kept table.
   std::function<void()> on_marked;     // The mark has been read back.
   std::function<void()> on_misled;     // It was the node's own history that was false.
+  std::function<void()> give_way;
 
  private:
   void mark(const etcd::Client& witness, absl::FunctionRef<void(Store&)> write) const;

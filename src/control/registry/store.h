@@ -40,8 +40,8 @@ class Store {
 
   // Bars every node from this etcd, if it holds the fabric with this identity.
   void record_lost_history(uint64_t identity, bool has_proof = true);
-  // The same if it holds no fabric, or has begun another with this one's key.
-  void record_lost_fabric(const FabricRecord& lost);
+  // The same if it holds no fabric, or has begun another with this one's key, and `may_mark` agrees.
+  void record_lost_fabric(const FabricRecord& lost, absl::FunctionRef<bool()> may_mark);
   // Admits nodes with the keys `after` too, if those `before` are admitted.
   void add_keys(const KeyNames& before, const KeyNames& after);
   // Makes these keys and this program's version the fabric's only ones, and removes the forwarders of earlier
