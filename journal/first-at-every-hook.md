@@ -17,10 +17,12 @@ The next agent cannot open the last one's programs without `CAP_SYS_ADMIN`, so i
 - Removing a tcx program, or its device, waits for an RCU grace period under the machine's lock on network changes: 37 ms on busy cores. So a restarted agent gives containers filters, and their qdisc still costs the 4 ms then. So does a new device before Linux 6.6. Both remain a known issue.
 - Before Linux 6.6, a host with an earlier ingress filter now closes, as the manual always said.
 - A routed pod's replies to players skip its bandwidth limit.
-- Each packet meets one more comparison.
+- Each packet meets a few more comparisons, and on any device but the uplink one more lookup.
 
 **Failed.** Both of every uplink's hooks by tcx doubled the time for which an ending lab holds that lock.
 
 Tcx treats `TC_ACT_STOLEN` as "next". The copies of replies that are shown to netfilter then reached the players, until they were dropped instead.
+
+A tester of the fix found that tcx programs move with their device into a container, some of whose players then hung. The programs now stand aside on a device that has left the host.
 
 **Tests.** `test_other_filters.py`, `test_new_devices.py` and `test_without_tcx.py`. The last hides tcx by seccomp. No real Linux 6.1 was run.

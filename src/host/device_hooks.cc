@@ -23,8 +23,7 @@ bool is_still_up(unsigned index) {
 
 std::string DeviceHooks::restore(const TunDevice& tun, unsigned tun_index, const WayOut& v4, const WayOut& v6,
                                  const std::map<unsigned, Device>& devices) {
-  filters_.forget_all_but(devices);
-  std::erase_if(guests_, [&](const auto& one) { return !devices.contains(one.first); });
+  note_departures(devices);
   filters_.hook_tun(tun, tun_index, devices.at(tun_index));
 
   Round round{tcx_.look(tun_index), forwards(true) || forwards(false), netlink_.list_ingress_qdiscs(),
@@ -39,16 +38,30 @@ std::string DeviceHooks::restore(const TunDevice& tun, unsigned tun_index, const
       hook(index, devices.at(index), role, round);
     } catch (const std::runtime_error& error) {
       if (role == Role::kUplink) throw;
-      round.has_tidied_all = false;
       spdlog::debug("{}", error.what());
       // Containers' networks come and go.
       if (role < Role::kGuest && is_still_up(index)) round.fault = error.what();
     }
   }
   if (round.has_tcx && round.has_hooked_all && !has_dismissed_) dismiss_earlier(devices);
-  if (round.has_hooked_all && round.has_tidied_all) tcx_.forget_earlier();
+  tcx_.release_unused();
   has_looked_ = true;
   return round.fault;
+}
+
+void DeviceHooks::note_departures(const std::map<unsigned, Device>& devices) {
+  filters_.forget_all_but(devices);
+  const std::set<unsigned> before = std::exchange(present_, {});
+  for (const auto& [index, device] : devices) {
+    present_.insert(index);
+    if (!before.contains(index)) departed_.erase(index);
+  }
+  for (const unsigned index : before) {
+    if (present_.contains(index)) continue;
+    departed_.put(index, true);
+    guests_.erase(index);
+    found_at_start_.erase(index);
+  }
 }
 
 DeviceHooks::Role DeviceHooks::role_of(unsigned index, const Device& device, const WayOut& v4,
@@ -94,9 +107,7 @@ void DeviceHooks::hook(unsigned index, const Device& device, Role role, Round& r
     tcx_.hook(index, TcHook::kIngress);
     filters_.unhook(index);
   }
-  if (!found.earlier) return;
-  if (has_looked_ && clock_now() < round.ends) return tcx_.remove_earlier(index);
-  round.has_tidied_all = false;
+  if (found.earlier && has_looked_ && clock_now() < round.ends) tcx_.remove_earlier(index);
 }
 
 void DeviceHooks::hook_by_filters(unsigned index, const Device& device, Role role, Round& round) {

@@ -13,7 +13,12 @@ class DeviceHooks {
  public:
   // `own` is the address of the fabric's socket. A successor shares its maps with the programs that it finds.
   DeviceHooks(const BpfObject& programs, const HookTests& tests, const IpAddress& own, bool is_successor)
-      : tests_(tests), own_(own), is_successor_(is_successor), filters_(programs, tests), tcx_(programs) {}
+      : tests_(tests),
+        own_(own),
+        is_successor_(is_successor),
+        filters_(programs, tests),
+        tcx_(programs),
+        departed_(programs.map<uint32_t, bool>("departed_map")) {}
 
   // Returns a fault, or nothing. Throws if the usual route's replies would pass unseen.
   std::string restore(const TunDevice& tun, unsigned tun_index, const WayOut& v4, const WayOut& v6,
@@ -40,10 +45,10 @@ class DeviceHooks {
     Time ends{};  // What can wait is then left for the next.
     size_t uplinks = 0;
     bool has_hooked_all = true;
-    bool has_tidied_all = true;
     std::string fault{};
   };
 
+  void note_departures(const std::map<unsigned, Device>& devices);
   Role role_of(unsigned index, const Device& device, const WayOut& v4, const WayOut& v6, const Round& round);
   bool needs_tcx(unsigned index, const TcxHooks::Found& found, const Round& round);
   void hook(unsigned index, const Device& device, Role role, Round& round);
@@ -56,7 +61,9 @@ class DeviceHooks {
   const bool is_successor_;
   FilterHooks filters_;
   TcxHooks tcx_;
+  BpfMap<uint32_t, bool> departed_;
   Netlink netlink_;
+  std::set<unsigned> present_;
   std::set<unsigned> found_at_start_;
   std::map<unsigned, Time> guests_;  // When each is to get its filters.
   bool has_looked_ = false;

@@ -28,6 +28,7 @@ TcxHooks::TcxHooks(const BpfObject& programs) : programs_(programs) {
 bool TcxHooks::look(unsigned tun) {
   constexpr unsigned kLoopback = 1;
   if (!TcxList{kLoopback}.read()) return false;
+  found_.clear();
   held_ = netlink_.list_held_programs(tun);
   if (std::exchange(tun_, tun) == 0) earlier_ = held_;
   for (const auto& [hook, id] : own_) {
@@ -46,6 +47,7 @@ TcxHooks::Found TcxHooks::find(unsigned index) {
   Found found;
   for (const TcHook hook : kTcHooks) {
     const std::vector<uint32_t> ids = ids_in({index, hook});
+    found_.insert(ids.begin(), ids.end());
     found.are_ours_first &= !ids.empty() && is_ours(ids.front());
     for (const uint32_t id : ids)
       (is_ours(id) ? found.ours : earlier_.contains(id) ? found.earlier : found.others) = true;
@@ -58,6 +60,11 @@ void TcxHooks::hook(unsigned index, TcHook hook) {
   const TcxList list{index, hook};
   const std::vector<uint32_t> ids = ids_in(list);
   if (!ids.empty() && is_ours(ids.front())) return;
+  // Agents that fail as they start would fill the list.
+  size_t earlier = 0;
+  for (const uint32_t id : ids) {
+    if (earlier_.contains(id) && ++earlier > 1) list.remove(id);
+  }
   // A list takes a program only once, so another does its work while it moves.
   std::optional<Descriptor> deputy;
   for (const uint32_t id : ids) {
@@ -73,9 +80,11 @@ void TcxHooks::remove_earlier(unsigned index) const { remove_from(index, earlier
 
 void TcxHooks::unhook(unsigned index) const { remove_from(index, held_); }
 
-void TcxHooks::forget_earlier() {
-  for (const uint32_t id : earlier_) netlink_.release_program(tun_, id);
-  earlier_.clear();
+void TcxHooks::release_unused() {
+  for (const uint32_t id : earlier_) {
+    if (!found_.contains(id)) netlink_.release_program(tun_, id);
+  }
+  std::erase_if(earlier_, [&](uint32_t id) { return !found_.contains(id); });
 }
 
 void TcxHooks::remove_all(unsigned tun) {

@@ -28,8 +28,8 @@ class TcxHooks {
   void hook(unsigned index, TcHook hook);
   void remove_earlier(unsigned index) const;
   void unhook(unsigned index) const;
-  // Once no device has them.
-  void forget_earlier();
+  // After a round that has called find() for every device. It lets go of earlier programs that none has.
+  void release_unused();
   bool is_an_agents_tun(unsigned index) { return !netlink_.list_held_programs(index).empty(); }
 
   static void remove_all(unsigned tun);
@@ -43,6 +43,7 @@ class TcxHooks {
   unsigned tun_ = 0;
   std::set<uint32_t> held_;
   std::set<uint32_t> earlier_;
+  std::set<uint32_t> found_;  // In this round.
 };
 
 }  // namespace ff

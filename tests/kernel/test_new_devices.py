@@ -1,7 +1,9 @@
 """Devices that appear on a game host while its agent runs."""
 
 import json
+import os
 import socket
+import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -69,6 +71,23 @@ def test_a_routed_pod_with_a_limit_is_served(lab: Lab) -> None:
     lab.run(HOST, PROGRAM, "claim", 7002, "--ttl=0", f"--target=172.17.0.2:{ECHO_PORT}", "--config", config)
     let_nodes_look()
     assert_served(lab, [socket.AF_INET], port=7002)
+
+
+def test_a_container_whose_device_has_been_the_hosts_is_served(lab: Lab) -> None:
+    """It takes the agent's programs along."""
+    container = start_container(lab, 1, 0, published=7001, port=ECHO_PORT)
+    lab.serve_echo_in(container)
+    pair = "ip link add box master docker0 up type veth peer name inner; ip link set inner up"
+    shell(lab, HOST, f"ip link delete box; {pair}")
+    wait_for_agent_at(lab, HOST, "inner")
+    space = f"/proc/{os.getpid()}/fd/{lab.namespaces[container]}"
+    wiring = (
+        "ip link set inner up; ip address add 172.17.0.2/24 dev inner; ip route add default via 172.17.0.1"
+    )
+    lab.inside(HOST, lambda: subprocess.run(["ip", "link", "set", "inner", "netns", space], check=True))
+    lab.inside(container, lambda: subprocess.run(["sh", "-ec", wiring], check=True))
+    let_nodes_look()
+    assert_served(lab, [socket.AF_INET], port=7001)
 
 
 def test_each_new_agent_replaces_the_last_ones_programs(lab: Lab) -> None:
