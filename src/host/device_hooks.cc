@@ -143,7 +143,7 @@ void DeviceHooks::dismiss_earlier(const std::map<unsigned, Device>& devices) {
 }
 
 void DeviceHooks::remove(const std::string& tun_name) {
-  if (const unsigned tun = if_nametoindex(tun_name.c_str()); tun != 0) TcxHooks::remove_all(tun);
+  TcxHooks::remove_all(if_nametoindex(tun_name.c_str()));
   for (const auto& [index, device] : list_devices()) {
     for (const TcHook hook : kTcHooks) detach_tc(index, hook);
   }

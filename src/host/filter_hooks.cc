@@ -13,8 +13,10 @@ void FilterHooks::hook_tun(const TunDevice& tun, unsigned index, const Device& d
 void FilterHooks::hook(unsigned index, const Device& device) {
   if (hooked_.emplace(index, TcHook::kIngress).second || !has_tc_filter(index, TcHook::kIngress, 0))
     attach_tc(index, TcHook::kIngress, programs_.program(program_at(TcHook::kIngress)), device.name);
-  attach_and_test(index, device, TcHook::kEgress, program_at(TcHook::kEgress),
-                  [&] { return tests_.reach_egress(index, device); });
+  // A copy at tcx would count the tests too.
+  attach_and_test(index, device, TcHook::kEgress, program_at(TcHook::kEgress), [&] {
+    return has_tc_filter(index, TcHook::kEgress, 0) && tests_.reach_egress(index, device);
+  });
 }
 
 void FilterHooks::attach_and_test(unsigned index, const Device& device, TcHook hook, const char* program,

@@ -88,8 +88,15 @@ void TcxHooks::release_unused() {
 }
 
 void TcxHooks::remove_all(unsigned tun) {
-  const std::set<uint32_t> ids = Netlink().list_held_programs(tun);
-  for (const auto& [index, device] : list_devices()) remove_from(index, ids);
+  std::set<uint32_t> ids = Netlink().list_held_programs(tun);
+  for (const auto& [index, device] : list_devices()) {
+    // Root can also tell those whose TUN device has gone.
+    for (const TcHook hook : kTcHooks) {
+      std::ranges::copy_if(ids_in({index, hook}), std::inserter(ids, ids.end()),
+                           [&](uint32_t id) { return name_of_program(id) == program_at(hook); });
+    }
+    remove_from(index, ids);
+  }
 }
 
 }  // namespace ff

@@ -46,6 +46,15 @@ uint32_t bpf_id_of(int descriptor) {
   return type_and_id[1];
 }
 
+std::string name_of_program(uint32_t id) {
+  const int opened = bpf_prog_get_fd_by_id(id);
+  if (opened < 0) return "";
+  const Descriptor program(opened);
+  bpf_prog_info info{};
+  uint32_t size = sizeof(info);
+  return bpf_obj_get_info_by_fd(program.get(), &info, &size) == 0 ? info.name : "";
+}
+
 std::optional<std::vector<uint32_t>> TcxList::read() const {
   std::vector<uint32_t> ids(kLongestList);
   Query query{.device = device, .type = type_of(hook), .ids = ids.data(), .count = kLongestList};

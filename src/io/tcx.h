@@ -8,6 +8,8 @@ namespace ff {
 
 // That of a program or a map. No other of its kind has it while it lives.
 uint32_t bpf_id_of(int descriptor);
+// Empty without CAP_SYS_ADMIN.
+std::string name_of_program(uint32_t id);
 
 struct TcxList {
   // The programs' ids, in their order. Nothing if the kernel has no such lists, or the device has gone.

@@ -6,7 +6,7 @@ from socket import AF_INET, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import ECHO_PORT, PROGRAM, Lab, read_greeting, readable, wait_until
+from harness import ECHO_PORT, PROGRAM, TUN, Lab, read_greeting, readable, wait_until
 from hooks import BPF_F_BEFORE, TCX, needs_tcx, passing_hooks, programs_at
 from one_host import (
     GIVE_A_CLASS,
@@ -65,6 +65,15 @@ def test_players_outlast_an_ingress_qdisc(lab: Lab) -> None:
         assert_served(lab)
         for player in sockets:
             exchange(player)
+
+
+def test_a_deleted_filter_returns_and_a_leave_needs_no_tun_device(lab: Lab) -> None:
+    shell(lab, HOST, "until tc qdisc delete dev eth0 clsact; do :; done")
+    wait_until(lambda: "leaving" in shell(lab, HOST, "tc filter show dev eth0 egress"), "the filter is back")
+    lab.take_agent_away(1, 0, for_ms=600_000)
+    shell(lab, HOST, f"ip link delete {TUN}")
+    lab.run(HOST, PROGRAM, "agent", "--config", lab.backend(1, 0)["config"], "--leave")
+    assert not any(programs_at(lab, HOST, "eth0", hook) for hook in TCX)
 
 
 def test_a_containers_first_player_is_served_behind_later_ingress_filters(lab: Lab) -> None:
