@@ -14,6 +14,7 @@
 #include "packet/offload.h"
 #include "wire/datagram.h"
 #include "wire/kernel_echo.h"
+#include "wire/reply_tunnel.h"
 #include "wire/tunnel.h"
 
 namespace ff::lab {
@@ -42,9 +43,8 @@ void allow_most_descriptors() {
 }
 
 // A real link would have had a network card do this.
-void finish_inner_checksum(MutableBytes tunnelled) {
-  const MutableBytes inner = tunnelled.subspan(TunnelHeader::kBytes);
-  const Packet packet = parse_packet(inner, Direction::kToServer);
+void finish_inner_checksum(MutableBytes inner, Direction direction) {
+  const Packet packet = parse_packet(inner, direction);
   std::vector<uint8_t> room;
   if (packet.kind <= PacketKind::kUdp && with_finished_checksum(packet, room).data() == room.data())
     std::ranges::copy(room, inner.begin());
@@ -181,7 +181,11 @@ class Relay::Lane {
     ++figures_.datagrams.at(channel);
     figures_.bytes.at(channel) += bytes.size();
     datagram.bytes.assign(bytes.begin(), bytes.end());
-    if (TunnelHeader::begins(bytes)) finish_inner_checksum(datagram.bytes);
+    const MutableBytes copy = datagram.bytes;
+    if (TunnelHeader::begins(bytes))
+      finish_inner_checksum(copy.subspan(TunnelHeader::kBytes), Direction::kToServer);
+    if (ReplyHeader::begins(bytes))
+      finish_inner_checksum(copy.subspan(ReplyHeader::kBytes), Direction::kToClient);
 
     const SiteConditions& origin = conditions_->sites.at(bytes[kSiteOffset]);
     if (Channel{channel} != Channel::kTable || origin.replication_lag == Duration::zero() || origin.down) {

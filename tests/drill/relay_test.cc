@@ -10,6 +10,10 @@
 #include "io/udp_socket.h"
 #include "lab/fleet/workspace.h"
 #include "lab/scenario/reader.h"
+#include "packet/checksum.h"
+#include "packet/offload.h"
+#include "wire/kernel_echo.h"
+#include "wire/reply_tunnel.h"
 
 namespace ff::lab {
 namespace {
@@ -74,6 +78,18 @@ class Rig {
     node_.flush();
   }
 
+  // What the node gets for a datagram that it sends to its own wide-area address.
+  std::vector<uint8_t> pass(Bytes datagram) {
+    node_.send(wan_, datagram);
+    node_.flush();
+    for (const Time deadline = clock_now() + 10s; clock_now() < deadline;) {
+      poller_.wait_until(deadline);
+      for (const Datagram& got : node_.receive()) return {got.bytes.begin(), got.bytes.end()};
+    }
+    throw std::runtime_error("nothing came");
+  }
+  void answer_for(NodeId host) { network.answer_at(wan_, host); }
+
   // The marks that arrive up to and with `last`.
   std::vector<int> receive_until(int last) {
     std::vector<int> marks;
@@ -96,6 +112,36 @@ class Rig {
   Network network;
   Relay relay;
 };
+
+TEST(Relay, AnswersOnlyForTheKernelThatItIsToldOf) {
+  Rig rig("");
+  const auto is_answered = [&](NodeId host) {
+    return !KernelEcho::read(rig.pass(KernelEcho::question(0, host, 7)).data()).is_question;
+  };
+  rig.answer_for(NodeId{5});
+  EXPECT_TRUE(is_answered(NodeId{5}));
+  EXPECT_FALSE(is_answered(NodeId{4}));
+  rig.answer_for(NodeId::kNone);
+  EXPECT_FALSE(is_answered(NodeId{5}));
+}
+
+TEST(Relay, FinishesTheChecksumOfAReplyOnItsWayToAnExit) {
+  const Flow flow{*Endpoint::parse("203.0.113.2:9"), *Endpoint::parse("198.51.100.1:80")};
+  std::array<uint8_t, kMaxHeaderBytes> room{};
+  const Bytes reply = build_tcp(room, flow, Direction::kToClient, {.flags = tcp::kAck});
+  std::vector<uint8_t> finished(ReplyHeader::kBytes + reply.size());
+  ReplyHeader{}.write(finished.data(), 1, 0);
+  std::ranges::copy(reply, &finished[ReplyHeader::kBytes]);
+
+  constexpr size_t kIpBytes = 20;
+  Checksum partial;
+  partial.add_pseudo_header(flow.client.address, flow.service.address, static_cast<uint8_t>(Protocol::kTcp),
+                            reply.size() - kIpBytes);
+  std::vector<uint8_t> sent = finished;
+  store_be(&sent[ReplyHeader::kBytes + kIpBytes + kTcpChecksumOffset],
+           static_cast<uint16_t>(~partial.value()));
+  EXPECT_EQ(Rig("").pass(sent), finished);
+}
 
 TEST(Relay, DelaysEachLinkByHalfItsRoundTrip) {
   Rig rig("sites = 3\nsite_rtt_ms = [[0, 600, 20], [600, 0, 20], [20, 20, 0]]");
