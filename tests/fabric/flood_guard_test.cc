@@ -8,7 +8,6 @@
 #include <random>
 
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -155,7 +154,7 @@ TEST_F(BesiegedByDatagrams, AFloodMakesNoNetworkFamiliarAndItsPlayersKeepTheirs)
   }
 }
 
-TEST(KnownIssueFamiliarNetworks, IncludeNoIpv6OneIfAllClientsHaveIpv4) {
+TEST(FamiliarNetworks, IncludeNoIpv6OneIfAllClientsHaveIpv4) {
   FamiliarNetworks networks;
   for (uint32_t network = 1; network <= 10'000; ++network) networks.add(IpAddress::v4(network << 16));
   size_t passing = 0;
@@ -164,7 +163,7 @@ TEST(KnownIssueFamiliarNetworks, IncludeNoIpv6OneIfAllClientsHaveIpv4) {
     store_be(&stranger.bytes[2], network);
     passing += networks.has(stranger) ? 1 : 0;
   }
-  expect_known_issue("pass for known", [&] { EXPECT_LE(passing, 10) << "networks pass for known"; });
+  EXPECT_EQ(passing, 0);
 }
 
 // Nobody sends twice.

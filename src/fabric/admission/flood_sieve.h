@@ -11,13 +11,15 @@
 namespace ff {
 
 // An IPv4 /16 or an IPv6 /32. One forwarder of many sees too few clients to learn smaller ones.
-using Network = uint16_t;
-constexpr size_t kNetworks = size_t{1} << 16;
+// IPv6 ones are hashed into the upper half, so that none passes for an IPv4 one.
+using Network = uint32_t;
+constexpr Network kNetworks = 1 << 18;
 
 // Of the client.
 inline Network network_of(const SlotKey& key) {
   const bool is_v4 = key.words[0] == 0 && static_cast<uint32_t>(key.words[1]) == 0xffff0000;
-  return is_v4 ? key.words[1] >> 32 : remix(static_cast<uint32_t>(key.words[0]));
+  if (is_v4) return static_cast<uint16_t>(key.words[1] >> 32);
+  return remix(static_cast<uint32_t>(key.words[0])) % kNetworks | kNetworks / 2;
 }
 
 struct NetworkSet {
@@ -90,7 +92,7 @@ struct FloodSieve {
   // For a packet that has come.
   void charge(Kind kind, Network network) {
     if (const uint32_t debt = debt_of(kind, network) + kPacketDebt; debt <= kMostDebt)
-      store_once<uint16_t>(paid_at[kind % kNewFlow][network], load_once(now) + debt);
+      store_once<uint16_t>(paid_at[kind % kNewFlow][network % kAccounts], load_once(now) + debt);
   }
 
   // `find_row()` gives the ShedTuples for the tuple's `hash`. A packet that does not pass is counted.
@@ -122,7 +124,8 @@ struct FloodSieve {
   NetworkSet familiar_by_udp;
   NetworkSet known_elsewhere;
   // Each packet puts its network some ticks into debt. It is quiet up to 15 a second, or 16 at once.
-  std::array<std::array<uint16_t, kNetworks>, kNewFlow> paid_at;
+  static constexpr Network kAccounts = 1 << 16;
+  std::array<std::array<uint16_t, kAccounts>, kNewFlow> paid_at;
 
  private:
   static constexpr uint32_t kPacketDebt = 4;
@@ -130,7 +133,7 @@ struct FloodSieve {
   static constexpr uint32_t kMostDebt = 24 * kPacketDebt;
 
   uint32_t debt_of(Kind kind, Network network) const {
-    const uint16_t debt = load_once(paid_at[kind % kNewFlow][network]) - load_once(now);
+    const uint16_t debt = load_once(paid_at[kind % kNewFlow][network % kAccounts]) - load_once(now);
     return debt <= kMostDebt ? debt : 0;
   }
 };
