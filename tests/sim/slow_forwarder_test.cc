@@ -1,4 +1,5 @@
 // One forwarder is short of CPU while a host or a site dies.
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -88,6 +89,34 @@ TEST_P(ASlowMonitor, TakesNoStalledAgentForDead) {
     stage.run_for(2s);
     EXPECT_EQ(stage.reset(), 0) << monitors;
   }
+}
+
+// The players come to site 2, and site 1 is lost. A node that has stopped for good costs them nothing after
+// 10 s, and one that runs now and then should be no worse.
+void expect_no_worse_than_stopped(const std::function<Process&(Stage&)>& choose) {
+  const auto turned_away = [&](bool runs) {
+    Steered stage(punctual_plan({2, 2, 2}, /*udp=*/0.3, 100ms, Kind::kMixed));
+    stage.stay_at(2, {});
+    Process& slow = choose(stage);
+    runs ? slow.starve(700ms, 5ms, stage.world.now() + 60s) : slow.pause();
+    stage.run_for(10s);
+    stage.darken(1);
+    stage.run_for(3s);
+    size_t count = 0;
+    for (int wave = 0; wave < 8; ++wave) count += stage.newcomers_turned_away();
+    return count;
+  };
+  EXPECT_EQ(turned_away(false), 0);
+  const size_t count = turned_away(true);
+  expect_known_issue("turned away", [&] { EXPECT_EQ(count, 0) << "were turned away"; });
+}
+
+TEST(KnownIssueStarvedDuties, AStarvedAgentIsGivenNoNewPlayers) {
+  expect_no_worse_than_stopped([](Stage& stage) -> Process& { return *stage.hosts_of(0).front(); });
+}
+
+TEST(KnownIssueStarvedDuties, AStarvedForwarderLosesTheSeatsThatOtherSitesNeed) {
+  expect_no_worse_than_stopped([](Stage& stage) -> Process& { return stage.forwarder(0, 0); });
 }
 
 // As when a congested machine's queues fill.

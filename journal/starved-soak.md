@@ -1,0 +1,45 @@
+# The soak with one starved node at a time
+
+**Found by** the soaks of 0.5.0, which reset 1,527 and 449 players of live servers on busy cores. They were called void, and not traced.
+
+**One cause was the drill's.** Its hosts have no kernel, so an agent that was silent for 1.15 s was taken for dead. The model-labelled tester of the core got 2,752 such resets from a starved agent in a drill, and none in the lab, with real kernels.
+The drill's relay now answers for the kernel of an agent that is starved or slow to start. It can do so only at the wide-area address, so a monitor asks there too after 200 ms with no answer.
+Nothing answers during an `agent_restart`'s stated time, or on several machines.
+
+**Three were the product's:** [a monitor that heard no kernel](one-slow-monitor.md), [late reports](late-reports.md) and, for the hangs, [a stale queue](stale-queue.md). None is proved to have struck in those old runs.
+
+## The run
+
+    scripts/drill scenarios/long/starved-soak.toml
+
+Both programs ran at once, under the mended drill, on three cores of a machine whose load average was 70 to 200 on 32. Each column is one run.
+
+| | 0.5.0 | With the fixes |
+|---|--:|--:|
+| Connections | 497,532 | 490,047 |
+| Second servers, doubled datagrams, left hanging | 0 | 0 |
+| Resets of live servers' players | 21,619 | 3,263 |
+| Late resets | 4,709 | 1,811 |
+| Late deliveries | 15,843 | 25,534 |
+| Late answers | 11,482 | 10,822 |
+| Calm refusals | 218 | 379 |
+| Holds left 210 s after the load | 336 | 1,731 |
+| A forwarder's memory at 9, 18 and 30 minutes, MiB | 62, 60, 63 | 61, 69, 68 |
+| An agent's | 36.4, 37.4, 40.0 | 37.0, 38.4, 41.6 |
+
+The 3,263 resets came in eight bursts. Each struck only the host whose agent was being starved, to 0.3 ms in 700 or 1 ms in 300, and 5.2 s or more after that had begun. Two of those agents had also been restarted.
+That fits the rule for an agent that is silent for 5 s, since on those cores such a turn often brought no CPU at all. The heartbeats themselves were not recorded. No reset had the cause `cut`.
+
+Some of the added late deliveries may be players who used to be reset. That was not checked. The agents' memory grows alike in both, and was not traced.
+The scenario has since been given 420 s without load, and restarts no agent while one is starved.
+
+## Not built
+
+A node that runs a few times a second still keeps its duties. In the simulator, such an agent had 4 to 15% of new players turned away, and such a forwarder up to 16% of another site's, once a third site was lost. With waits of up to 170 ms neither cost any.
+
+- An agent could close itself when it stutters. But a fabric whose hosts all stall together, as virtual machines do, would then refuse everybody.
+- The steward could unseat such a forwarder. But at peak load that moves its shards to siblings that are nearly as short.
+
+Both need a comparison with the node's peers.
+
+**Tests.** `Relay.AnswersOnlyForTheKernelThatItIsToldOf`, and `KnownIssueStarvedDuties.*`.
