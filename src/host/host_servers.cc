@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kBetweenTidyings = 1min;
 constexpr Duration kVerdictIsFreshFor = 200ms;
 // A firewall's reload may take a port's rule away for a moment.
-constexpr Duration kDisplacedForGood = 2s;
+constexpr Duration kFirewallReloadsWithin = kOutageAllowed;
 // The host's NAT may be about to lead a new flow's datagram to the port's next server.
 constexpr Duration kLedWithin = 100ms;
 
@@ -29,6 +29,7 @@ HostServers::HostServers(const Config& config, const BpfObject& programs, bpf::H
       services_{config.settings.services},
       notes_(programs, state),
       listeners_(state),
+      watch_(state_dir_, programs),
       anycast_(addresses_of(services_.in_force)) {}
 
 void HostServers::load() {
@@ -124,7 +125,7 @@ void HostServers::name(const NamedTargets& named) {
     const auto earlier = before.of_claims.find(port);
     if (earlier != before.of_claims.end() && earlier->second == claim) continue;
     for (const Endpoint& target : claim.targets) {
-      silent_.erase(target.address);
+      if (silent_.contains(target.address)) vouched_.try_emplace(target.address, claim.targeted_at);
       watch_.expect(target.address);
     }
   }
@@ -241,7 +242,10 @@ bool HostServers::takes_next_connection(const Hold& hold, FindHold find_hold) co
 }
 
 bool HostServers::is_there(const ServerRecord& record) const {
-  return !record.is_gone && !(record.is_away() && silent_.contains(record.target.server.address));
+  if (record.is_gone) return false;
+  if (!record.is_away() || !silent_.contains(record.target.server.address)) return true;
+  const auto vouched = vouched_.find(record.target.server.address);
+  return vouched != vouched_.end() && record.targeted_at >= vouched->second;
 }
 
 // A server that has long been silent may just have come back. So a UDP client is first told when it has been
@@ -396,8 +400,10 @@ void HostServers::on_displaced(Hold& hold, const bpf::FlowNews& news) {
     const bool is_still_published = news.target.server != flow.service;
     if (own.origin == Origin::kLearnt && !own.hides_player() && is_still_published && tracked_.is_able())
       return void(displaced_.try_emplace(hold.id, Loss{flow, own.is_local ? Time{} : clock_now()}));
-    if (length) unreached_.push_back(flow);
-    if (length >= kDisplacedForGood) losses_[hold.id] = {flow, {}};
+    tracked_.forget(flow);  // The rule may come back.
+    if (!length || (*length < kFirewallReloadsWithin && !is_still_published)) return;
+    unreached_.push_back(flow);
+    hold.count_error(to_seconds(clock_now()));
   }
 }
 
@@ -482,6 +488,7 @@ void HostServers::take_news() {
   const std::vector<TargetNews> all = watch_.take_news();
   for (const TargetNews& news : all) {
     silent_.erase(news.address);
+    vouched_.erase(news.address);
     new_links().erase(news.address);
     if (news.kind != TargetNews::Kind::kGone && news.link != 0 && watched_.contains(news.address))
       new_links()[news.address] = news.link;

@@ -111,13 +111,15 @@ class HostServers {
   OwnListeners listeners_;
   FlowMarks marks_{state_dir_};
   TrackedFlows tracked_;
-  TargetWatch watch_{state_dir_};
+  TargetWatch watch_;
   bool is_loaded_ = false;
   bool is_named_ = false;
   const std::chrono::steady_clock::time_point began_at_ = std::chrono::steady_clock::now();
 
   TargetWatch::Addresses watched_;
   absl::flat_hash_map<IpAddress, Time> silent_;  // With the time of the verdict.
+  // When a claim has first named one of those since. That claim may be the next container's.
+  absl::flat_hash_map<IpAddress, std::chrono::steady_clock::time_point> vouched_;
   // When each container was last seen that has gone, until its claims have ended too.
   absl::flat_hash_map<IpAddress, std::chrono::steady_clock::time_point> ended_;
   TargetWatch::Addresses went_unseen_;  // Before this process began to watch.

@@ -171,7 +171,8 @@ void TargetWatch::judge(Server& server, Time now) {
       return tell(server, TargetNews::Kind::kAnswers);
     }
   }
-  if (still_sends(server) && now - server.answered_at < kSlowestAnswer && !answers_elsewhere(server))
+  if (!has_moved(server) && still_sends(server) && now - server.answered_at < kSlowestAnswer &&
+      !answers_elsewhere(server))
     server.silent_since = server.asked_at;
   if (server.unanswered >= kFewestUnansweredCalls &&
       server.asked_at - server.silent_since >= kTargetSilentFor)
@@ -185,6 +186,16 @@ bool TargetWatch::still_sends(Server& server) {
       station.link != 0 ? netlink_.find_guest_link(station.link) : std::nullopt;
   if (!link || (station.link != station.device && link->bridge != station.device)) return false;
   return std::exchange(server.received, link->received) != link->received && server.unanswered > 1;
+}
+
+// Since it first failed to answer, its container has sent only from other addresses.
+bool TargetWatch::has_moved(const Server& server) const {
+  const Station& station = server.station;
+  if (station.link == 0) return false;
+  const uint32_t key = bpf::LinkSources::key_of(station.link, station.address.is_v4());
+  if (server.unanswered == 1) sources_.try_put(key, {station.address});
+  const bpf::LinkSources sources = sources_.find(key).value_or(bpf::LinkSources{});
+  return sources.doubted == station.address && sources.has_another && !sources.has_that;
 }
 
 // Its container has answered a later question for another address, so no queue holds its answers up.

@@ -9,9 +9,11 @@
 #include <atomic>
 #include <mutex>
 
+#include "io/bpf_object.h"
 #include "io/clock.h"
 #include "io/neighbour_calls.h"
 #include "io/netlink.h"
+#include "kernel/host_maps.h"
 #include "state/record_file.h"
 
 namespace ff {
@@ -30,7 +32,9 @@ class TargetWatch {
  public:
   using Addresses = absl::flat_hash_set<IpAddress>;
 
-  explicit TargetWatch(const std::filesystem::path& state_dir) : file_(state_dir / "target-stations") {}
+  TargetWatch(const std::filesystem::path& state_dir, const BpfObject& programs)
+      : file_(state_dir / "target-stations"),
+        sources_(programs.map<uint32_t, bpf::LinkSources>("link_sources_map")) {}
 
   // For the thread that watches the network.
   void look(const std::map<unsigned, Device>& devices);
@@ -81,6 +85,7 @@ class TargetWatch {
   unsigned find_link(const Station& station, const HardwareAddress& hardware_address);
   void judge(Server& server, Time now);
   bool still_sends(Server& server);
+  bool has_moved(const Server& server) const;
   bool answers_elsewhere(const Server& server) const;
   void ask(Server& server, const std::map<unsigned, Device>& devices, Time now);
   void note_gone(Server& server);
@@ -88,6 +93,7 @@ class TargetWatch {
   void save();
 
   RecordFile<Station> file_;
+  BpfMap<uint32_t, bpf::LinkSources> sources_;
   Netlink netlink_;
   std::optional<NeighbourCalls> calls_;
   absl::flat_hash_map<IpAddress, Server> servers_;

@@ -10,6 +10,16 @@ namespace ff::bpf {
 // By player: how its replies leave, unless that is by the uplink. By container: how its packet came in.
 BPF_MAP(exits, IpAddress, Exit, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
 
+BPF_MAP(link_sources, uint32_t, LinkSources, BPF_MAP_TYPE_LRU_HASH, kRecent);
+
+[[gnu::noinline]] static inline void note_source(const __sk_buff* skb, const Hand& hand) {
+  constexpr uint8_t kLinkLocal = 0xfe;
+  LinkSources* sources = link_sources.find(LinkSources::key_of(skb->ifindex, hand.packet.v4));
+  if (sources == nullptr || hand.sender.bytes[0] == kLinkLocal) return;
+  if (hand.sender == sources->doubted) return store_once(sources->has_that, true);
+  sources->has_another = true;
+}
+
 // For a packet from a server whose flow the agent does not hold, which is in `hand.peer`.
 [[gnu::noinline]] static inline Question* note_stranger(Hand& hand) {
   const SkbHeaders& packet = hand.packet;

@@ -90,6 +90,15 @@ struct FlowTarget {
   uint32_t station = 0;       // The end of a container's hardware address, once a packet has shown it.
 };
 
+// The sources of one family that a container has used since its address stopped answering.
+struct LinkSources {
+  static uint32_t key_of(uint32_t link, bool v4) { return 2 * link + (v4 ? 1 : 0); }
+
+  IpAddress doubted;
+  bool has_that = false;
+  bool has_another = false;
+};
+
 // Where the host's NAT has led a flow's packet.
 struct FlowNews {
   FlowKey flow;

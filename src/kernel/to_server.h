@@ -23,7 +23,7 @@ BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
   hand.flow = {flow.client, flow.service, flow.is_tcp()};
   if (!is_on_targeted_port(hand.flow)) return false;
   const FlowTarget* known = flow_targets.find(hand.flow);
-  if (known == nullptr || known->is_doubted) return true;
+  if (known == nullptr || known->is_doubted || known->is_displaced) return true;
   // If the firewall drops untracked packets, the agent reminds the host's NAT of the flow.
   return known->is_mapped && known->target.is_redirect() && dropped.find(hand.flow) != nullptr;
 }

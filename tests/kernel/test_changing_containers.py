@@ -4,8 +4,9 @@ from collections.abc import Iterator
 
 import pytest
 from echo_matches import TOLD, Match, Player, answers, claim, is_claimed, matches_lab
-from harness import ECHO_PORT, Lab, let_nodes_look, wait_until
-from strict_host import HOST, TCP, UDP, V4, exchange, nat_rules, restart_agent, shell
+from harness import ECHO_PORT, Lab, let_nodes_look, readable, wait_until
+from running_clock import Stopwatch
+from strict_host import HOST, TCP, UDP, V4, exchange, flush_conntrack, nat_rules, restart_agent, shell
 
 
 @pytest.fixture(scope="module")
@@ -101,3 +102,49 @@ def test_a_masqueraded_flow_with_no_target_outlives_a_restart(lab: Lab) -> None:
         restart_agent(lab)
         for player in players + [join(kind) for kind in (UDP, TCP)]:
             assert exchange(player.socket, b"move") == b"move"
+
+
+def test_so_are_they_if_it_only_sends_from_its_new_address(lab: Lab) -> None:
+    match = Match(lab, 28)
+    match.claim(7428)
+    player = Player(lab, TCP, 7428)
+    assert player.ask() == match.name
+    let_nodes_look()
+    change(match, "ip address delete 172.17.0.28/24 dev eth0; ip address add 172.17.0.29/24 dev eth0")
+    with lab.open(V4, UDP, place=f"container 0 {match.name}") as metrics:
+
+        def is_told() -> bool:
+            metrics.sendto(b"load", ("172.17.0.1", 9))
+            return bool(readable([player.socket], 0.01))
+
+        wait_until(is_told, "a reset", patience_s=10)
+
+
+def test_a_udp_flow_goes_on_when_its_ports_rule_is_back(lab: Lab) -> None:
+    rule = f"udp dport 7429 dnat ip to 172.17.0.2:{ECHO_PORT}"
+    with nat_rules(lab, rule):
+        player = Player(lab, UDP, 7429)
+        assert answers([player] * 2) == {0}
+    flush_conntrack(lab)
+    stopwatch = Stopwatch()
+    while stopwatch.running_s < 2.5:
+        assert player.ask() == TOLD
+    with nat_rules(lab, rule):
+        wait_until(lambda: player.ask() == 0, "it is served again", patience_s=10)
+
+
+def test_a_claim_of_a_silent_address_does_not_vouch_for_its_last_container(lab: Lab) -> None:
+    """The next one has the same hardware address, and the agent has not heard it yet."""
+    crashed, following = Match(lab, 30, "02:42:ac:11:00:1e"), Match(lab, 31)
+    crashed.claim(7430)
+    old = Player(lab, UDP, 7430)
+    assert old.ask() == crashed.name
+    let_nodes_look()
+    shell(lab, "ip neighbour replace 172.17.0.30 dev docker0 lladdr 02:42:ac:11:00:1e")
+    shell(lab, f"ip link set {crashed.link} down")
+    assert old.ask() == TOLD
+    change(following, "sysctl -q net.ipv4.conf.eth0.arp_ignore=8; ip link set eth0 address 02:42:ac:11:00:1e")
+    change(following, "ip address delete 172.17.0.31/24 dev eth0; ip address add 172.17.0.30/24 dev eth0")
+    change(following, "ip route add default via 172.17.0.1")
+    claim(lab, 7431, ["172.17.0.30:7431"])
+    assert old.ask() == TOLD
