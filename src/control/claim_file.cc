@@ -1,9 +1,11 @@
 #include "control/claim_file.h"
 
 #include <fcntl.h>
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include <bit>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -52,7 +54,34 @@ HeldClaim decode_claim(json row, bool is_doubted) {
   return claim;
 }
 
+// Older files have no checksum.
+json read_checked(const std::filesystem::path& path) {
+  json book = json::parse(std::ifstream(path));
+  const json sum = book["checksum"];
+  book.erase("checksum");
+  if (sum.is_null() ? !book.contains("claims") : sum != hash_of_text(book.dump()))
+    throw std::runtime_error("its checksum is wrong");
+  return book;
+}
+
+json read_either(const std::filesystem::path& path, const std::filesystem::path& spare) {
+  try {
+    return read_checked(path);
+  } catch (const std::exception& error) {
+    spdlog::warn("{} cannot be used, so its spare copy is read: {}", path.string(), error.what());
+    return read_checked(spare);
+  }
+}
+
 }  // namespace
+
+uint64_t hash_of_text(std::string_view text) {
+  std::array<unsigned char, crypto_shorthash_BYTES> hash{};
+  constexpr std::array<unsigned char, crypto_shorthash_KEYBYTES> kNoKey{};
+  const std::vector<unsigned char> bytes(text.begin(), text.end());
+  crypto_shorthash(hash.data(), bytes.data(), bytes.size(), kNoKey.data());
+  return std::bit_cast<uint64_t>(hash);
+}
 
 ClaimedPorts ports_of(const HeldClaims& claims) {
   ClaimedPorts ports;
@@ -74,6 +103,7 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
 ClaimFile::ClaimFile(const std::filesystem::path& state_dir, NodeId host)
     : path_(state_dir / "claims.json"),
       doubted_path_(state_dir / "claims.doubted.json"),
+      spare_path_(state_dir / "claims.spare.json"),
       lock_path_(state_dir / "claims.lock"),
       host_(host) {}
 
@@ -85,21 +115,23 @@ bool ClaimFile::try_to_own() {
 
 HeldClaims ClaimFile::load() {
   const bool is_copy_doubted = latest_of(path_) == path_ && latest_of(doubted_path_) != doubted_path_;
-  std::ifstream file;
-  if (!is_copy_doubted) file.open(latest_of(path_));
-  const bool doubted = !file.is_open();
-  if (doubted) file.open(latest_of(doubted_path_));
-  if (!file.is_open()) return {};
+  std::error_code ignored;
+  const bool doubted =
+      is_copy_doubted || (!exists(latest_of(path_), ignored) && exists(latest_of(doubted_path_), ignored));
+  const std::filesystem::path file = latest_of(doubted ? doubted_path_ : path_);
+  if (!exists(file, ignored) && !exists(spare_path_, ignored)) return {};
   const auto attempt = [this](auto read) {
     try {
       read();
     } catch (const std::exception& error) {
-      if (!std::exchange(is_damaged_, true)) spdlog::warn("{}: {}", path_.string(), error.what());
+      if (!std::exchange(is_damaged_, true))
+        spdlog::error("{} is damaged, so its servers must claim their ports again: {}", path_.string(),
+                      error.what());
     }
   };
   HeldClaims claims;
   attempt([&] {
-    const json stored = json::parse(file);
+    const json stored = read_either(file, spare_path_);
     if (stored.at("host") != host_) return;
     for (const json& row : stored.at("claims"))
       attempt([&] { claims[{row.at(0), row.at(1)}] = decode_claim(row, doubted); });
@@ -126,9 +158,13 @@ void ClaimFile::save(const HeldClaims& claims) const {
                     claim.server});
     if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
   }
-  const std::string text = json{{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}}.dump();
+  std::string text = json{{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}}.dump();
+  text.insert(1, fmt::format(R"("checksum":{},)", hash_of_text(text)));
   replace_file(path_, text);
   replace_memory_copy(path_, text);
+  // It needs no sync, since a reboot ends the claims. One that is cut short fails its check.
+  remove(spare_path_);
+  std::ofstream(spare_path_) << text;
   remove(doubted_path_);
   remove(latest_of(doubted_path_));
 }

@@ -94,6 +94,9 @@ auto unlocked(std::mutex& mutex, auto wait) {
   return wait();
 }
 
+// Every process gets the same.
+uint64_t hash_of_text(std::string_view text);
+
 class ClaimFile {
  public:
   ClaimFile(const std::filesystem::path& state_dir, NodeId host);
@@ -111,6 +114,7 @@ class ClaimFile {
  private:
   std::filesystem::path path_;
   std::filesystem::path doubted_path_;
+  std::filesystem::path spare_path_;
   std::filesystem::path lock_path_;
   NodeId host_;
   std::optional<Descriptor> lock_;

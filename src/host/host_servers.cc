@@ -487,11 +487,12 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
 void HostServers::take_news() {
   const std::vector<TargetNews> all = watch_.take_news();
   for (const TargetNews& news : all) {
-    silent_.erase(news.address);
-    vouched_.erase(news.address);
     new_links().erase(news.address);
     if (news.kind != TargetNews::Kind::kGone && news.link != 0 && watched_.contains(news.address))
       new_links()[news.address] = news.link;
+    if (news.kind == TargetNews::Kind::kOnlyLink) continue;
+    silent_.erase(news.address);
+    vouched_.erase(news.address);
     if (news.kind == TargetNews::Kind::kGone) {
       end_servers_at({news.address, news.last_seen});
       gone_.push_back(news);

@@ -82,6 +82,9 @@ void TargetWatch::look(const std::map<unsigned, Device>& devices) {
   for (auto& [address, server] : servers_) {
     const unsigned link = server.station.link;
     if (link != 0 && !devices.contains(link) && !netlink_.find_guest_link(link)) note_gone(server);
+    const auto device = devices.find(server.station.link);
+    const bool is_down = device != devices.end() && !device->second.is_up;
+    if (std::exchange(server.is_link_down, is_down) != is_down) tell(server, TargetNews::Kind::kOnlyLink);
     if (now - server.asked_at < (server.unanswered > 0 ? kBetweenUnansweredCalls : kBetweenCalls)) continue;
     if (server.unanswered > 0) judge(server, now);
     ask(server, devices, now);
@@ -128,7 +131,7 @@ void TargetWatch::on_answer(const NeighbourAnswer& answer) {
       // A proxy may answer too. So the first one must have missed a question, and a container yields only to
       // another.
       server.has_rival = true;
-      if (server.unanswered < 2 || (station.link != 0 && link == 0)) return;
+      if ((server.unanswered < 2 && !server.is_link_down) || (station.link != 0 && link == 0)) return;
       note_gone(server);
     } else if (station.link != 0 && link != 0 && link != station.link) {
       note_gone(server);  // Docker has made the hardware address from the IP address.
@@ -230,13 +233,15 @@ void TargetWatch::note_gone(Server& server) {
   Station& station = server.station;
   tell(server, TargetNews::Kind::kGone);
   station = {.address = station.address, .device = station.device, .has_answered = true};
+  server.is_link_down = false;
   is_saved_ = false;
 }
 
 void TargetWatch::tell(Server& server, TargetNews::Kind kind) {
-  if (std::exchange(server.told, kind) == kind) return;
+  if (kind != TargetNews::Kind::kOnlyLink && std::exchange(server.told, kind) == kind) return;
   const std::scoped_lock lock(mutex_);
-  news_.push_back({kind, server.station.address, server.seen_at, server.station.device, server.station.link});
+  news_.push_back({kind, server.station.address, server.seen_at, server.station.device,
+                   server.is_link_down ? TargetNews::kLinkIsDown : server.station.link});
   has_news_ = true;
   if (kind == TargetNews::Kind::kGone) has_open_ends_ = true;
 }

@@ -19,7 +19,8 @@
 namespace ff {
 
 struct TargetNews {
-  enum class Kind : uint8_t { kAnswers, kSilent, kGone };
+  enum class Kind : uint8_t { kAnswers, kSilent, kGone, kOnlyLink };
+  static constexpr uint32_t kLinkIsDown = INT32_MAX;  // No device has this number.
 
   Kind kind;
   IpAddress address;
@@ -76,6 +77,7 @@ class TargetWatch {
     uint64_t received = 0;  // By its link.
     uint32_t unanswered = 0;
     bool has_rival = false;
+    bool is_link_down = false;
     std::optional<TargetNews::Kind> told{};
   };
 

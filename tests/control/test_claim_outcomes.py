@@ -98,6 +98,20 @@ def test_a_damaged_row_costs_no_other_claim(fabric: Fabric) -> None:
     assert fabric.post(EAST, "/claim?ports=7778&owner=b") == 409
 
 
+def test_a_damaged_book_loses_and_changes_no_claim(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=0") == 200
+    before, text = fabric.get(EAST, "/claims"), book(fabric).read_text()
+    changes = [("7777", "7779"), ('"a"', '"c"'), ('"host":', '"host":1'), (text, "")]
+    for damaged in [*(text.replace(*change) for change in changes), None]:
+        fabric.kill(EAST)
+        book(fabric).unlink()
+        if damaged is not None:
+            book(fabric).write_text(damaged)
+        start_again(fabric)
+        assert fabric.post(EAST, "/claim?ports=7777&owner=c") == 409
+        assert fabric.get(EAST, "/claims") == before
+
+
 def test_an_etcd_that_has_lost_its_history_ends_no_claim(fabric: Fabric) -> None:
     assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=0") == 200
     fabric.kill("etcd")

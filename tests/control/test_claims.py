@@ -62,6 +62,11 @@ def book(fabric: Fabric) -> Path:
     return fabric.folder / "east-state" / "claims.json"
 
 
+def lose_book(fabric: Fabric) -> None:
+    for copy in book(fabric).parent.glob("claims*.json"):
+        copy.write_text("")
+
+
 def start_again(fabric: Fabric) -> None:
     fabric.start(EAST)
     eventually(lambda: fabric.post(EAST, "/claim?ports=1") == 400)
@@ -130,7 +135,7 @@ def test_a_release_on_the_wrong_host_is_refused(fabric: Fabric) -> None:
 def test_a_claim_that_the_file_has_lost_can_be_released(fabric: Fabric) -> None:
     assert fabric.post(EAST, "/claim?ports=7777&ttl_s=0") == 200
     fabric.kill(EAST)
-    book(fabric).write_text("")
+    lose_book(fabric)
     start_again(fabric)
     assert fabric.post(EAST, "/release?ports=7777") == 200
     assert claimed(fabric) == []
@@ -538,6 +543,7 @@ def test_a_book_with_bare_process_ids_keeps_its_claims(
     fabric.kill(EAST)
     stored = json.loads(book(fabric).read_text())
     stored["claims"][0][7] = [servers[0].pid]
+    del stored["checksum"]
     book(fabric).write_text(json.dumps(stored))
     start_again(fabric)
     assert fabric.post(EAST, f"/claim?ports=7777&process={servers[1].pid}") == 409

@@ -12,6 +12,7 @@ import loopback_fabric
 import pytest
 from loopback_fabric import DIRECT, SITES, Fabric, eventually, flowfabric
 from test_claimed_players import assert_goes_on, reaches_a_server
+from test_claims import lose_book
 
 EAST = "east-agent"
 
@@ -130,7 +131,7 @@ def test_a_damaged_book_gives_out_no_port_that_may_have_a_match(files: Fabric) -
     fabric = start(files, "20000-20999")
     port = claim_any(fabric, "match")
     fabric.kill(EAST)
-    (fabric.folder / "east-state" / "claims.json").write_text("")
+    lose_book(fabric)
     fabric.start(EAST)
     assert port not in {claim_any(fabric, f"next-{number}") for number in range(17)}
 

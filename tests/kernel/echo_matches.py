@@ -9,6 +9,7 @@ import platform
 import signal
 import socket
 import struct
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -71,6 +72,11 @@ def backend_target(lab: Lab, targets: list[str]) -> Iterator[None]:
         reload(before)
 
 
+def stations_file(lab: Lab) -> Path:
+    config = Path(lab.backend(0, 0)["config"])
+    return config.parent / str(tomllib.loads(config.read_text())["agent"]["state_dir"]) / "target-stations"
+
+
 def hand_over(lab: Lab) -> None:
     before = lab.handovers()
     lab.do("agent_upgrade", site=0, backend=0)
@@ -117,6 +123,11 @@ class Match:
 
     def release(self, port: int) -> None:
         ask_agent(self.lab, "release", port, f"--owner={self.name}")
+
+    def wait_until_known(self) -> None:
+        address, file = socket.inet_aton(self.targets[0].split(":")[0]), stations_file(self.lab)
+        wait_until(lambda: file.exists() and address in file.read_bytes(), "the agent has asked it")
+        let_nodes_look()
 
     def crash(self) -> None:
         shell(self.lab, f"ip link delete {self.link}")

@@ -24,7 +24,7 @@ def test_a_restarted_container_keeps_the_claim_that_it_has_repeated(lab: Lab) ->
     crashed.claim(7421)
     player = Player(lab, UDP, 7421)
     assert player.ask() == crashed.name
-    let_nodes_look()
+    crashed.wait_until_known()
     shell(lab, f"ip link set {crashed.link} down; ip link set {crashed.link} name lingering")
     crashed.claim(7421)  # Before the agent can have heard the next one.
     restarted = Match(lab, 21)
@@ -56,7 +56,7 @@ def test_a_new_hardware_address_ends_nothing(lab: Lab) -> None:
     match.claim(7424)
     players = [Player(lab, kind, 7424) for kind in (TCP, UDP)]
     assert answers(players) == {match.name}
-    let_nodes_look()
+    match.wait_until_known()
     before = shell(lab, "ip neighbour show 172.17.0.24").split("lladdr")[1].split()[0]
     change(match, "ip link set eth0 address 02:42:00:00:09:09")
     wait_until(lambda: before not in shell(lab, "ip neighbour show 172.17.0.24"), "the agent notices")
@@ -69,7 +69,7 @@ def test_players_of_a_former_address_are_told_while_newcomers_play(lab: Lab) -> 
     with nat_rules(lab, f"udp dport 7425 dnat ip to {match.targets[0]}"):
         old = Player(lab, UDP, 7425)
         assert answers([old] * 2) == {match.name}
-    let_nodes_look()
+    match.wait_until_known()
     change(match, "sysctl -q net.ipv4.conf.eth0.promote_secondaries=1; ip a add 172.17.0.26/24 dev eth0")
     with nat_rules(lab, f"udp dport 7425 dnat ip to 172.17.0.26:{ECHO_PORT}"):
         newcomer = Player(lab, UDP, 7425)
@@ -109,7 +109,7 @@ def test_so_are_they_if_it_only_sends_from_its_new_address(lab: Lab) -> None:
     match.claim(7428)
     player = Player(lab, TCP, 7428)
     assert player.ask() == match.name
-    let_nodes_look()
+    match.wait_until_known()
     change(match, "ip address delete 172.17.0.28/24 dev eth0; ip address add 172.17.0.29/24 dev eth0")
     with lab.open(V4, UDP, place=f"container 0 {match.name}") as metrics:
 
@@ -139,7 +139,7 @@ def test_a_claim_of_a_silent_address_does_not_vouch_for_its_last_container(lab: 
     crashed.claim(7430)
     old = Player(lab, UDP, 7430)
     assert old.ask() == crashed.name
-    let_nodes_look()
+    crashed.wait_until_known()
     shell(lab, "ip neighbour replace 172.17.0.30 dev docker0 lladdr 02:42:ac:11:00:1e")
     shell(lab, f"ip link set {crashed.link} down")
     assert old.ask() == TOLD

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from echo_matches import TOLD, Match, Player, answers, is_claimed, matches_lab
-from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
+from harness import PROGRAM, Lab, readable, wait_until
 from one_host import one_host_lab
 from strict_host import UDP, V4, flush_conntrack, nat_rules, shell
 from test_services import apply, service
@@ -56,7 +56,7 @@ def test_no_datagram_waits_for_the_next_container(lab: Lab) -> None:
     crashed.claim(7470)
     player = Player(lab, UDP, 7470)
     assert answers([player] * 3) == {crashed.name}
-    let_nodes_look()
+    crashed.wait_until_known()
     with sending(player):
         crashed.crash()
         wait_until(lambda: not is_claimed(lab, 7470), "the claim's end")
@@ -75,7 +75,7 @@ def test_a_client_whose_port_nat_has_changed_is_told_of_its_containers_end(lab: 
         assert Player(lab, UDP, 7472, own_port=3074).ask() == match.name
         console = Player(lab, UDP, 7473, own_port=3074)
         assert answers([console] * 2) == {match.name}
-        let_nodes_look()
+        match.wait_until_known()
         match.crash()
         Match(lab, 6)
         assert console.ask() == TOLD
@@ -86,11 +86,9 @@ def test_a_claim_that_meets_a_starting_agent_is_the_restarted_containers(lab: La
     crashed = Match(lab, 7)
     crashed.claim(7475)
     assert Player(lab, UDP, 7475).ask() == crashed.name
-    let_nodes_look()
-    config = Path(lab.backend(0, 0)["config"])
-    state_dir = config.parent / tomllib.loads(config.read_text())["agent"]["state_dir"]
+    crashed.wait_until_known()
     signal.signal(signal.SIGIO, signal.SIG_IGN)
-    with (state_dir / "target-stations").open() as stations:
+    with lab.frozen(lab.backend(0, 0)), stations_file(lab).open() as stations:
         fcntl.fcntl(stations, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         lab.do("agent_restart", site=0, backend=0, restart_after_ms=0)
         wait_until(lambda: fcntl.fcntl(stations, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the agent waits")

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import pytest
 from echo_matches import TOLD, Match, Player, answers, claim, hand_over, is_claimed, matches_lab
-from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
+from harness import PROGRAM, Lab, readable, wait_until
 from strict_host import HOST, UDP, V4, V6, agent_status, restart_agent, shell
 
 NOBODY = 65534
@@ -122,7 +122,7 @@ def test_nor_does_a_container(lab: Lab) -> None:
         for server in servers:
             server.bind(("", 7465))
         player = Player(lab, UDP, 7465)
-        let_nodes_look()
+        first.wait_until_known()
         play(servers[0], [player] * 5)
         with lab.frozen(lab.backend(0, 0)):
             script = f"""ip link delete {first.link}; nsenter -t {following.server.pid} -n sh -ec '
