@@ -16,3 +16,5 @@ The review of the known issues listed this. A server with no claim ended, and an
 **Cost.** A socket lookup in the kernel for each UDP datagram to a server on the host, and two system calls for each port in a batch that passes the agent. Neither was timed. It takes the module `udp_diag`. The table's format is unchanged, since older holds have zeros there and learn their socket from their next datagram.
 
 Tests: `tests/kernel/test_successors.py`. They replace an expected failure that demanded an error after a plain restart.
+
+**Regressions.** The tester of this change found three live servers that were taken for successors. Sockets that have listened side by side now count as one server's workers, and a flow that follows its claim to a new target learns its socket afresh. The third stays: players who joined while a claim had lapsed count as older than its renewal, and end if that server then reopens its socket.

@@ -64,10 +64,7 @@ void HostServers::resume(const Config& config, std::span<Hold> holds) {
 // Version 0.5.0 did not note such a flow's server.
 void HostServers::bind_masqueraded(std::span<Hold> holds) {
   absl::flat_hash_map<Flow, TrackedFlow> all;
-  tracked_.for_each_masqueraded([&](const TrackedFlow& one) {
-    // A new port alone may be a redirect's, and the host's own addresses are not known yet.
-    if (one.at_server.client.address != one.flow.client.address) all[one.flow] = one;
-  });
+  tracked_.for_each_masqueraded([&](const TrackedFlow& one) { all[one.flow] = one; });
   if (all.empty()) return;
   for (Hold& hold : holds) {
     const auto found = hold.id != HoldId::kNone ? all.find(hold.flow) : all.end();
@@ -292,8 +289,7 @@ bool HostServers::prepare(Bytes packet, FindHold find_hold) {
   if (notes_.are_in_use() && is_settled(*hold) && target_of(*hold) == bpf::Target{} &&
       notes_.is_unsettled(flow)) {
     // The kernel cannot tell whose a masqueraded packet is once it has waited for ARP.
-    const std::optional<TrackedFlow> tracked = tracked_.find(flow);
-    if (tracked && !is_own(tracked->at_server.service.address)) bind_if_masqueraded(*hold, *tracked);
+    if (const std::optional<TrackedFlow> tracked = tracked_.find(flow)) bind_if_masqueraded(*hold, *tracked);
   }
   if (!flow.is_tcp()) check_listener(*hold);
   const std::optional<bpf::Target> target = target_of(*hold);
@@ -342,8 +338,10 @@ void HostServers::check_listener(Hold& hold) {
   if (!target || (target->origin != Origin::kNone && !target->is_local)) return;
   const Endpoint& server = target->is_local ? target->server : hold.flow.service;
   const auto [sockets_met, listener] = listeners_.find(server);
+  if (listener && hold.server_number == kServerAsAsked) listeners_.meet_group(server, *listener);
   if (listener && listener->cookie != udp.socket) {
-    if (!knows_socket || may_be_restart(hold, *listener)) {
+    if (!knows_socket || may_be_restart(hold, *listener) ||
+        listeners_.are_one_group(server, udp.socket, listener->cookie)) {
       udp.sockets_user = listener->user;
       udp.socket = listener->cookie;
     } else if (!listeners_.has_socket_of(hold, server.port)) {
@@ -469,7 +467,7 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
     changed_ports_.set();
     has_changes_ = true;
   }
-  if (std::exchange(has_changes_, false)) visit_changed(holds);
+  if (std::exchange(has_changes_, false)) visit_changed(holds, find_hold);
   // Only now has no note of a container's players been left for its successor.
   if (const auto links = std::exchange(new_links_, std::nullopt)) notes_.set_links(*links);
   if (!gone_.empty()) watch_.forget_neighbours(std::exchange(gone_, {}));
@@ -566,14 +564,15 @@ void HostServers::note_changed(std::span<const bpf::PortKey> ports) {
 
 // It also frees the records that no hold names. A published port's last one stays, to show that it is not
 // there.
-void HostServers::visit_changed(std::span<const Hold> holds) {
+void HostServers::visit_changed(std::span<const Hold> holds, FindHold find_hold) {
   absl::flat_hash_map<bpf::PortKey, std::bitset<kServerNumbers>> used;
   for (const Hold& hold : holds) {
     if (hold.id == HoldId::kNone || hold.server_number == kServerAsAsked ||
         !changed_ports_[hold.flow.service.port] || hold.has_lost_server())
       continue;
     if (!is_there(hold)) note_absence(hold);
-    if (moved_ports_.contains(bpf::port_of(hold.flow))) notes_.forget(hold.flow);
+    if (Hold* moved = moved_ports_.contains(bpf::port_of(hold.flow)) ? find_hold(hold.flow) : nullptr)
+      on_moved(*moved);
     if (hold.flow.is_tcp() || !losses_.contains(hold.id))
       used[bpf::port_of(hold.flow)].set(hold.server_number);
   }
@@ -587,6 +586,14 @@ void HostServers::visit_changed(std::span<const Hold> holds) {
   changed_ports_.reset();
   moved_ports_.clear();
   list_watched();
+}
+
+// Whoever listens at its new target is its server.
+void HostServers::on_moved(Hold& hold) {
+  notes_.forget(hold.flow);
+  const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  if (!hold.flow.is_tcp() && record != nullptr && record->is_named())
+    hold.udp.socket = UdpHold::kUnknownSocket;
 }
 
 // A silent server may come back, so its UDP flows wait. A reset may make a client discard its server's last

@@ -100,7 +100,8 @@ class HostServers {
   void forget_ended_containers();
   void list_watched();
   void note_changed(std::span<const bpf::PortKey> ports);
-  void visit_changed(std::span<const Hold> holds);
+  void visit_changed(std::span<const Hold> holds, FindHold find_hold);
+  void on_moved(Hold& hold);
   void note_absence(const Hold& hold);
 
   const std::filesystem::path state_dir_;

@@ -31,4 +31,23 @@ void OwnListeners::end_batch() {
   at_ports_.clear();
 }
 
+void OwnListeners::meet_group(const Endpoint& server, const UdpListener& listener) {
+  constexpr size_t kLargestGroup = 1024;
+  absl::flat_hash_set<uint32_t>& group = groups_[server];
+  if (group.contains(listener.cookie)) return;
+  const std::vector<UdpListener> all = listeners_.all_at(server.port);
+  if (group.size() > kLargestGroup ||
+      std::ranges::none_of(all, [&](const UdpListener& one) { return group.contains(one.cookie); }))
+    group.clear();
+  group.insert(listener.cookie);
+  for (const UdpListener& one : all) {
+    if (one.peer_port == 0 && one.address == listener.address) group.insert(one.cookie);
+  }
+}
+
+bool OwnListeners::are_one_group(const Endpoint& server, uint32_t cookie, uint32_t other) const {
+  const auto group = groups_.find(server);
+  return group != groups_.end() && group->second.contains(cookie) && group->second.contains(other);
+}
+
 }  // namespace ff

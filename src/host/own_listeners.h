@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "fabric/tables/hold.h"
 #include "io/udp_listeners.h"
@@ -29,11 +30,16 @@ class OwnListeners {
   // Those two keep their answers for one batch of packets.
   void end_batch();
 
+  // Sockets that have listened on a port side by side are one server's workers.
+  void meet_group(const Endpoint& server, const UdpListener& listener);
+  bool are_one_group(const Endpoint& server, uint32_t cookie, uint32_t other) const;
+
  private:
   bpf::HostState& state_;
   UdpListeners listeners_;
   absl::flat_hash_map<Endpoint, Found> found_;
   absl::flat_hash_map<uint16_t, std::vector<UdpListener>> at_ports_;
+  absl::flat_hash_map<Endpoint, absl::flat_hash_set<uint32_t>> groups_;
 };
 
 }  // namespace ff

@@ -20,7 +20,8 @@ void UdpListeners::ask(const inet_diag_req_v2& request, uint16_t flags,
   } question{{sizeof(question), SOCK_DIAG_BY_FAMILY, static_cast<uint16_t>(NLM_F_REQUEST | flags)}, request};
   ask_netlink(socket_, question.header, [&](const nlmsghdr& answer) {
     const auto& facts = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&answer));
-    found.push_back({facts.id.idiag_cookie[0], facts.idiag_uid, ntohs(facts.id.idiag_dport)});
+    found.push_back({facts.id.idiag_cookie[0], facts.idiag_uid, ntohs(facts.id.idiag_dport),
+                     std::to_array(facts.id.idiag_src)});
   });
 }
 

@@ -14,7 +14,8 @@ namespace ff {
 struct UdpListener {
   uint32_t cookie = 0;  // Linux gives the next socket another.
   uint32_t user = 0;
-  uint16_t peer_port = 0;  // If it is connected.
+  uint16_t peer_port = 0;             // If it is connected.
+  std::array<uint32_t, 4> address{};  // As it is bound.
 };
 
 class UdpListeners {

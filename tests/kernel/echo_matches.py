@@ -74,7 +74,8 @@ def backend_target(lab: Lab, targets: list[str]) -> Iterator[None]:
 
 def stations_file(lab: Lab) -> Path:
     config = Path(lab.backend(0, 0)["config"])
-    return config.parent / str(tomllib.loads(config.read_text())["agent"]["state_dir"]) / "target-stations"
+    table = config.parent / str(tomllib.loads(config.read_text())["agent"]["state_dir"]) / "table"
+    return Path(f"{table.readlink()}.files" if table.is_symlink() else table.parent, "target-stations")
 
 
 def hand_over(lab: Lab) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from echo_matches import TOLD, Match, Player, answers, is_claimed, matches_lab
+from echo_matches import TOLD, Match, Player, answers, is_claimed, matches_lab, stations_file
 from harness import PROGRAM, Lab, readable, wait_until
 from one_host import one_host_lab
 from strict_host import UDP, V4, flush_conntrack, nat_rules, shell

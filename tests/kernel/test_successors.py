@@ -91,6 +91,19 @@ def test_a_server_that_claims_late_and_opens_another_socket_keeps_its_players(la
             play(newest, players)
 
 
+def test_a_server_keeps_them_though_a_worker_ends_or_its_claim_names_another_users_target(lab: Lab) -> None:
+    with listen(lab, 7466) as first:
+        with listen(lab, 7466) as worker:
+            players = join(lab, worker)
+            claim(lab, 7466, [], "--owner=late")
+        play(first, players)
+    player = Player(lab, UDP, 7467)
+    for port, user in ((7468, 0), (7469, NOBODY)):
+        with listen(lab, port, user) as server:
+            claim(lab, 7467, [f"{lab.backend(0, 0)['address']}:{port}"], "--owner=moving")
+            play(server, [player])
+
+
 def test_a_server_that_is_replaced_as_its_agent_stops_passes_on_no_player(lab: Lab) -> None:
     """It has several tries, since each must fit into the 900 ms for which the kernel goes on alone."""
     for port in range(7440, 7443):
