@@ -16,7 +16,7 @@ Every forwarder already watches all of the fabric's keys. It now keeps them as t
 A claim whose write was lost would have counted as read once the revision had passed it. So one that was read late is looked up in etcd again, and a spare port that stays unread is given up.
 
 The tester of the fixes found that an agent which waited for etcd could found a fabric in the empty one, just before a prompt rebuild. It then neither joined nor ended, and could mark the rebuilt etcd.
-A node that no quorum has known yet now ends when it finds another fabric rebuilt in its place (`EmptiedTest.ANodeThatFounded...`).
+A node that no quorum has known yet now ends when it finds another fabric rebuilt in its place (`EmptiedTest.ANodeThatFounded...`). So does one whose fabric goes between its registration and its first read.
 
 The costs: a forwarder, or each of its threads, holds every key once more, an estimated 200 bytes for a claim. The rebuild takes one write for each revision of the old etcd.
 The runbook was followed with three members and 48 real players, emptied and then restored. Nobody lost a datagram or was refused.

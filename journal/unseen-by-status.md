@@ -7,6 +7,7 @@ Found by model-labelled reviews, by reading.
 | Most of etcd is in one site, or on one machine | `status` names it, for one more request. "Can lose a site" is left alone, since players do outlive etcd. A member with a host name, or in a subnet of its own, has no known site. | `SafetyTest.EtcdNeedsAMajority...` |
 | A host whose backends have weight 0 is faulty | It no longer counts as serving claims. The forwarders knew, and now list it in `shut_hosts`. | `SafetyTest.AFaultyHostServesNoClaims` |
 | `forwarder drain --wait` ended for a host's last exit, which the manual then stops | It is refused without `--force`. | `SafetyTest.ADrainedForwarderIsNoExitForLong` |
+| `block add` was confirmed during the upgrade from 0.4.0, whose nodes know no blocks | It is refused until the upgrade has ended. The tester of the operator's tools saw this one. | `UpgradeTest.NoBlockIsConfirmedBeforeItHasEnded` |
 
 A router's own filter stays unseen, since BGP acknowledges no route. Players' packets would prove one, but a standby site and a new fabric get none, so demanding them would refuse safe drains. That was not built.
 

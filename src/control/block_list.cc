@@ -17,7 +17,8 @@ struct StoredBlocks {
         etcd::Txn().read_under(keys.blocks()).read(keys.fence_of_blocks()).read(keys.services()));
     fence = read.find(keys.fence_of_blocks()).modified;
     services_at = read.find(keys.services()).modified;
-    services = services_in_force(decode_fabric(read.find(keys.fabric())), read.find(keys.services()));
+    fabric = decode_fabric(read.find(keys.fabric()));
+    services = services_in_force(fabric, read.find(keys.services()));
     for (const etcd::Entry& entry : read.entries) {
       if (!entry.key.starts_with(keys.blocks())) continue;
       const BlockRecord block = as_of_now(decode_block(entry));
@@ -62,6 +63,7 @@ struct StoredBlocks {
     return operations.write(txn.if_modified_at(key, fence).put(key, encode_mark()), {});
   }
 
+  FabricRecord fabric;
   EtcdRevision fence;
   EtcdRevision services_at;
   std::vector<Service> services;
@@ -105,6 +107,7 @@ std::vector<BlockRecord> list_blocks(Operator& operations) {
 BlockRecord add_block(Operator& operations, const BlockRecord& asked) {
   for (;;) {
     StoredBlocks stored(operations);
+    require_upgraded(stored.fabric);
     BlockRecord block = stored.as_of_now(asked);
     if (!block.has_service) {
       throw InputError(fmt::format("no service is named {:?}; the services are {}", asked.service,

@@ -148,6 +148,11 @@ TEST_F(UpgradeTest, AForwarderRegistersOnlyOnceMostHostsAreUpgraded) {
   early.join();
 }
 
+TEST_F(UpgradeTest, NoBlockIsConfirmedBeforeItHasEnded) {
+  Operator operations(forwarder(), 60s);
+  EXPECT_THROW(add_block(operations, {Prefix::parse("10.0.0.0/8").value()}), Refused);
+}
+
 TEST_F(UpgradeTest, RetiringAnAbsentHostLetsTheForwardersIn) {
   register_old(keys_.host(0, "absent"));
   restart_upgraded("h0", register_old(keys_.host(0, "h0")));

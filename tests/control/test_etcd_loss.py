@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+from base64 import b64encode
 
 import pytest
 from etcd_link import behind_a_link
@@ -101,6 +102,22 @@ def test_a_rebuild_is_repeated_and_ends_a_silent_forwarder_that_knew_more(files:
     await_followers(fabric)
     assert ids(fabric)["east-forwarder"] > newest
     assert fabric.play(player)[0] == "east"
+
+
+def test_an_agent_ends_if_its_fabric_goes_as_it_registers(files: Fabric) -> None:
+    link = behind_a_link(files, "west-agent")
+
+    def hold_registration(_: bytes) -> None:
+        if b64encode(b"/flowfabric/host/west/host0/life") in b"".join(link.writes()):
+            link.answers.clear()
+
+    link.on_request = hold_registration
+    files.start_etcd()
+    files.start("west-agent")
+    eventually(lambda: files.stored("host/"))
+    subprocess.run(["etcdctl", "--endpoints", files.etcd, "del", "/flowfabric/fabric"], check=True)
+    link.on_request = lambda _: None
+    eventually(lambda: link.answers.set() or files.processes["west-agent"].poll() == 1)
 
 
 def test_a_copy_of_etcd_confirms_no_command_and_no_claim(fabric: Fabric) -> None:

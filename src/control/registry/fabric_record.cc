@@ -95,6 +95,11 @@ void check_fits(const Config& config, const FabricRecord& fabric) {
   check_same_fabric(config, fabric);
 }
 
+void require_upgraded(const FabricRecord& fabric) {
+  if (fabric.wire_version < kWireVersion)
+    throw Refused("refused: the fabric's upgrade to this release has not ended");
+}
+
 std::string key_difference(const Config& config, const KeyNames& own, const FabricRecord& fabric) {
   if (fabric.admits(own)) return "";
   return fmt::format(

@@ -49,6 +49,8 @@ FabricRecord fabric_of(const Config& config);
 void check_same_fabric(const Config& config, const FabricRecord& fabric);
 // The same, and Marked.
 void check_fits(const Config& config, const FabricRecord& fabric);
+// Throws Refused while nodes of an earlier wire may run, which would ignore the change.
+void require_upgraded(const FabricRecord& fabric);
 
 // Each says how the node differs from the record, and what to do. It is empty if the node does not.
 std::string key_difference(const Config& config, const KeyNames& own, const FabricRecord& fabric);

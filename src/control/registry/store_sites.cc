@@ -1,6 +1,5 @@
 // The transactions that change the seats, the panels, the roll and the list of sites.
 #include "control/registry/store.h"
-#include "wire/channel.h"
 
 namespace ff {
 
@@ -63,8 +62,7 @@ bool Store::edit_sites(Revision based_on, absl::FunctionRef<etcd::Txn(SiteRecord
   if (before.revision != based_on) return false;
   FabricRecord fabric = decode_fabric(stored.find(keys_.fabric()));
   check_fits(config_, fabric);
-  if (fabric.wire_version < kWireVersion)
-    throw Refused("refused: the fabric's upgrade to this release has not ended");
+  require_upgraded(fabric);
   SiteRecord next = before;
   etcd::Txn rest = edit(next);
   for (const std::string& key : {keys_.fabric(), keys_.site_record()})
