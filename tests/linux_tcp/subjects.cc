@@ -60,6 +60,12 @@ class Kernel : public Subject {
         "ip address add {} dev players {} && ip route add {} dev players", flow_.client.address.to_string(),
         tuple.is_v6 ? "nodad" : "", flow_.service.address.to_string());
     if (std::system(commands.c_str()) != 0) throw std::runtime_error("failed: " + commands);
+    // A kernel worker adds an IPv6 address's local route later. Until then it can send, but not receive.
+    const std::string is_local = "ip -6 route show table local dev players | grep -q '^local " +
+                                 flow_.client.address.to_string() + " '";
+    for (const Time end = clock_now() + 30s; tuple.is_v6 && std::system(is_local.c_str()) != 0;) {
+      if (clock_now() > end) throw std::runtime_error("failed: " + is_local);
+    }
     // No test may learn from the one before.
     std::ofstream("/proc/sys/net/ipv4/tcp_no_metrics_save") << 1;
     socket_ = Descriptor(
