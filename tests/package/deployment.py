@@ -253,7 +253,8 @@ class Deployment:
         wait_until(is_known, "the router has the shipped time-out")
 
     def cut_power(self, site):
-        self.use_shipped_bfd(site)
+        if not STRICT:
+            self.use_shipped_bfd(site)
         # The link goes first, or the dying kernels would still close their sockets.
         self["router"].run(f"ip link set {site} down")
         for part in ["forwarder", "agent", "etcd"]:

@@ -11,6 +11,11 @@ set(wrong_resets
 add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --jobs 2 ${wrong_resets}
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2
     --allow KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines:1)
+# About half of those runs draw an optional setup, so these make up the usual one's share.
+add_test(NAME sim.more_seeds CONFIGURATIONS strict COMMAND flowfabric simulate --seed 261 --runs 260 --jobs 2
+    --allow KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn:3
+    --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2)
+has_strict_form(sim.more_seeds)
 # One forwarder registers long before the others. It never ends if its moved packets multiply.
 add_test(NAME sim.late_registrations COMMAND flowfabric simulate --seed 41040638)
 add_test(NAME sim.cut_seeds COMMAND flowfabric simulate --seed 1 --runs 60 --kind cut ${wrong_resets}
