@@ -6,7 +6,7 @@ Found by the model-labelled tester of the operator's tools. A /24 was blocked fo
 
 **Fix.** As [at a silent site](client-at-a-silent-site.md), silence does not count while the fabric itself may cause it. Without `udp_timeout_ms`, a blocked client's 300 s begin when the block ends.
 
-**Cost.** Such flows stay in the tables, and drains wait for them, for as long as the block lasts.
+**Cost.** Such flows stay in the tables for as long as the block lasts. At first drains waited for them too, as the model-labelled tester of the core showed. They are now [overdue](shed-flows.md) once no datagram has come for 300 s. They are not shed, since that would keep their host's list in doubt for as long as any block stands.
 
 **What is left.** A flow that is unconfirmed, and was heard only in its first second, still depends on those few packets. Otherwise a block would keep a flood's own flows in the table for good.
 

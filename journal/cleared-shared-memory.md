@@ -8,4 +8,6 @@ The manual warned of this, and the model-labelled review of known bugs counted i
 
 **What is left.** The folder may be cleared in the seconds when no agent runs. Only leaving the table on the disk would cure that. That costs three times the CPU, and loses the table in a kill while the disk is held up.
 
+We also timed a copy back to the disk at an orderly stop. For a full table of the default size, 768 MB, that took 0.54 s, and the next agent's copy 0.60 s. Together they pass the 750 ms that a restart may take, and a kill would not be covered. It was not built.
+
 **Tests.** `test_an_agent_puts_back_what_is_cleared_out_of_dev_shm`, and `test_known_issue_a_table_outlives_a_clearing_of_dev_shm_between_two_agents` for what is left.

@@ -14,5 +14,6 @@ Repeating the time was the tester's suggestion, but alone it cannot help with a 
 **Cost.** One new kind of message, which 0.5.0 skips, and a lookup in a small hash table for each `Routed`.
 
 **What is left.** If every forwarder has restarted too, nothing can expose the copy. It then [keeps its UDP votes](restored-tables.md), and a TCP client that it lacks is reset at its next packet.
+The ledgers' routes could expose it. But they do not say when a hold was made, and holds' numbers wrap round, so one very old connection could have a good table given up. That is the worse harm, and it was not built.
 
 **Tests.** `AnOlderCopy.IsGivenUpThoughItsMonitorHasRestarted` and `AnOlderCopy.IsGivenUpHoweverLateItsMonitorAnswers`. `OlderTable.TheLatestIsKeptThoughItsHoldsNumbersWrapRound` guards the other side.

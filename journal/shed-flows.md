@@ -15,10 +15,14 @@ The model is unchanged: to it, a shed flow is a hold that delivers nothing.
 | A cut-off site withdraws its route, and so is dark | The last of three sites cannot tell that it is not cut off, and would refuse nobody. |
 | Shed every overdue hold at once | A client with a fixed port would be refused where there is room to serve it. |
 
+**Mistakes of the first version,** found by the model-labelled tester of this fix. A host that had shed all its flows left as an idle one, with no tombstone, and 90 of 90 clients reached a second server.
+Overdue holds still counted against `flows_per_address`. And a service's share was compared with the whole table's size, so its flows were shed too soon.
+A returning client that was refused got no hold, so its votes went 300 s after the site's return though it still sent. Each such client now renews the shed flows' time. The holds of the others counted as unconfirmed, and took new players' places.
+
 **Cost.** One bit of the table's header, a spare word of a UDP hold, and up to 32 MiB in an agent that sheds. A shed client gets errors until the site is back or retired and it has paused for 300 s.
 The filter does not outlive its process. The next agent takes any UDP flow that needed a second round for a shed one. A rebuild with no ledger refuses UDP for as long as a host has shed flows.
 
 **What is left.** The forwarders still keep 37 bytes for each ended flow, up to their limit, and a dead host's tuples stay closed. The other sites cannot tell an ended flow from one whose client is at a cut-off site, so finite tables must in the end refuse or risk a second server. We chose the refusal.
 So the two tests of ledgers still retire the dark site before they expect a dead host's tuples to open.
 
-**Tests.** `ShedFlows.*`, and in `LongSplits` `ADarkSitesIdleUdpFlowsHoldUpNoDrain`, `NorDoThoseThatHaveLeftIt` and `AShedFlowsVotesStayUntilItsClientCouldHaveBeenHeard`. `KnownIssueLongSplits.ADarkSiteKeepsNoVoteOfAnEndedFlow` shows what is left.
+**Tests.** `ShedFlows.*`, `OverdueFlows.*`, and in `LongSplits` `ADarkSitesIdleUdpFlowsHoldUpNoDrain`, `NorDoThoseThatHaveLeftIt` and `AShedFlowsVotesStayUntilItsClientCouldHaveBeenHeard`. `KnownIssueLongSplits.ADarkSiteKeepsNoVoteOfAnEndedFlow` shows what is left.

@@ -26,6 +26,8 @@ TEST(ALongBlock, KeepsThePlayersUdpFlowsAndEndsThoseOfOneDatagram) {
 
   block_for({{Prefix::everything(true)}}, kUdpIdle + 30s);
   EXPECT_EQ(holds(), kPlayers);
+  for (const uint32_t host : {4, 5, 6})
+    EXPECT_EQ(fabric.agent(host)->status().holds_by_backend.front(), 0U) << "a drain waits for them";
   block_for({}, kUdpIdle - 10s);
   EXPECT_EQ(holds(), kPlayers);
   fabric.run_for(20s);

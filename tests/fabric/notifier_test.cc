@@ -106,6 +106,15 @@ TEST_F(NotifierTest, ATuplesNextFlowIsToldOfItsEndLikeTheFirst) {
   }
 }
 
+TEST_F(NotifierTest, ADeadHostsClientsOfOneNetworkAreAllToldWhenTheyTryAgain) {
+  constexpr uint16_t kClients = 20'000;
+  for (int tries = 0; tries < 2; ++tries, now_ += 10s) {
+    for (uint16_t port = 1; port <= kClients; ++port)
+      notifier_.reset(flow_from(port, Protocol::kUdp), 0, Proof::kDead, kHost);
+    EXPECT_EQ(std::exchange(sent_, 0), kClients);
+  }
+}
+
 TEST_F(NotifierTest, AResentSynIsNoNewRefusalButANewIsnIs) {
   for (const uint32_t isn : {5, 5, 6}) notifier_.refuse(numbered(1), isn, msg::Refusal::kBusy);
   EXPECT_EQ(counters_[Counter::kRefusedBusy], 2);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
+#include "fabric/tables/hold_table.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {
@@ -78,6 +79,72 @@ TEST(ShedFlows, ReachNoServerIfTheirClientsComeBack) {
     stage.fabric.run_for(kUdpIdle + 60s);
     stage.expect_only_errors_for_the_shed();
   }
+}
+
+TEST(ShedFlows, StayClosedWhileTheirClientsSendThoughTheyFindNoRoom) {
+  FullBesideASilentSite stage;
+  WiredFabric& fabric = stage.fabric;
+  std::set<uint32_t> senders = stage.pings;
+  for (uint32_t first = 1000; first < 1400; first += 20)
+    senders.merge(stage.send(FullBesideASilentSite::clients(first, 20)));
+  const std::set<uint32_t> served = stage.send(senders, 2);
+  ASSERT_LT(served.size(), senders.size());
+  fabric.frozen = {6};
+  fabric.reboot_host(6, 0);
+  fabric.frozen.clear();
+  for (Duration since{}; since < 2 * kUdpIdle; since += 20s, fabric.run_for(20s))
+    ASSERT_EQ(stage.send(senders, 2).size(), served.size()) << "a second server after " << since / 1s << " s";
+  EXPECT_GT(stage.send(FullBesideASilentSite::clients(2000, 20)).size(), 0U) << "the third host takes nobody";
+}
+
+// Each host has a few idle flows of one address, beside a silent site. The first also has another service's
+// connections for a while.
+struct FewIdleFlows {
+  static constexpr uint16_t kFlows = 12;
+
+  FewIdleFlows(const Limits& limits, uint16_t tcp_holds) {
+    fabric.settings.services.front().limits = limits;
+    for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
+    fabric.frozen = {3, 6};
+    fabric.run_for(3s);
+    opened = open_flows(1);
+    const Hasher hasher(fabric.settings.keys.hash_seed, fabric.settings.shards);
+    HoldTable table(fabric.table(4), fabric.settings, {.owner = NodeId{4}});
+    for (uint16_t port = 1; port <= tcp_holds; ++port)
+      table.add(hasher.key(flow_from(port, Protocol::kTcp)), kOthersBackend,
+                to_seconds(fabric.now + kUdpIdle + 10s));
+    fabric.crash_agent(4);
+    fabric.run_for(kUdpIdle + 30s);
+  }
+
+  size_t open_flows(uint16_t first) {
+    for (uint16_t port = first; port < first + kFlows; ++port, fabric.run_for(100ms))
+      fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
+    return std::exchange(fabric.to_servers, {}).size();
+  }
+
+  static constexpr uint16_t kOthersBackend = 9;
+  WiredFabric fabric{1000};
+  size_t opened = 0;
+};
+
+// A host that holds nothing leaves no tombstone, and its votes go at once.
+TEST(ShedFlows, KeepTheirHostFromLeavingAsAnIdleOne) {
+  FewIdleFlows stage({}, 600);
+  ASSERT_LT(stage.fabric.holds(5), stage.opened);
+  ASSERT_EQ(stage.fabric.holds(4), 0U);
+  EXPECT_FALSE(Agent::holds_nothing(stage.fabric.settings, stage.fabric.table(4)));
+}
+
+TEST(OverdueFlows, AreNotShedForTheirShareWhileOnlyOthersHaveThatMuch) {
+  FewIdleFlows stage({.table_share = 0.1}, 200);
+  EXPECT_EQ(stage.open_flows(1), FewIdleFlows::kFlows);
+}
+
+TEST(OverdueFlows, DoNotCountAgainstTheirAddress) {
+  FewIdleFlows stage({.flows_per_address = 2}, 0);
+  ASSERT_EQ(stage.opened, 4U);
+  EXPECT_EQ(stage.open_flows(100), 4U);
 }
 
 }  // namespace

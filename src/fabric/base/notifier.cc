@@ -25,8 +25,10 @@ size_t reset_bytes(const Flow& flow) { return headers::ip_bytes(flow.is_v4()) + 
 // error is repeated only if a dead host's votes keep the tuple's next flow from opening.
 void Notifier::send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host) {
   // An open flow has one end, and its client must hear of that whatever others send. Its tuple opens
-  // again only after a longer silence than this.
-  const auto cost = flow.is_tcp() || !resets_.has_told_since(flow, now_ - kLinger)
+  // again only after a longer silence than this. A dead host's client may try a new session sooner, and no
+  // flood can add to those tuples.
+  const Duration silence = proof == Proof::kDead ? kMargin : kLinger;
+  const auto cost = flow.is_tcp() || !resets_.has_told_since(flow, now_ - silence)
                         ? std::nullopt
                         : std::optional(AnswerBudget::kExtra);
   const bool repeated = proof == Proof::kDead || (proof == Proof::kCut && flow.is_tcp());

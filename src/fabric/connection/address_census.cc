@@ -22,7 +22,10 @@ uint32_t AddressCensus::count(uint64_t name) {
 bool AddressCensus::is_live(const Hold& hold, const Service& service) const {
   constexpr Seconds kHandshakeTakes{3};
   const Seconds now = to_seconds(node_.now());
-  if (!hold.flow.is_tcp()) return !service.udp_timeout || now <= hold.heard_at + 1s + *service.udp_timeout;
+  if (!hold.flow.is_tcp()) {
+    return service.udp_timeout ? now <= hold.heard_at + 1s + *service.udp_timeout
+                               : now <= std::max(hold.heard_at, hold.udp.replied_at) + 1s + kUdpIdle;
+  }
   return hold.open() || (hold.connecting() && now <= hold.last_syn_at() + kHandshakeTakes);
 }
 

@@ -13,7 +13,7 @@ struct Gate {
         ports(outside),
         table(holds),
         kept_votes(table.header(), last_beat, shed_flows),
-        listing(node, table, lent, deposits, kept_votes) {
+        listing(node, table, lent, deposits, kept_votes, shed_flows) {
     lent.find_holds_with([this](const Flow& flow) { return table.find(node.hasher.key(flow)); });
   }
 

@@ -79,14 +79,21 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   note_admitted(*hold, admit, packet);
   if (!is_needless) delivery_.deliver(*hold, packet);
   node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
-  // A UDP flow may go only one way, and so never be confirmed.
-  if (!key.flow.is_tcp()) homes_.announce_resident(*hold);
+  if (!key.flow.is_tcp()) announce_udp_flow(admit, *hold);
   if (!is_new || !key.flow.is_tcp()) return homes_.announce(*hold);
   homes_.announce_unless_answered(*hold);
 }
 
+// It may go only one way, and so never be confirmed.
+void GateAdmission::announce_udp_flow(const msg::Admit& admit, const Hold& hold) {
+  homes_.announce_resident(hold);
+  if (hold.has_lost_server() && !hold.unconfirmed())
+    node_.transport.send(admit.ingress, msg::Confirmed{hold.flow});
+}
+
 bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet,
                                const Hold* hold) {
+  if (hold == nullptr) shed_flows_.on_client(key);
   const bool is_blocked = node_.rules.blocks(key.flow);
   if (!is_blocked && !limits_.refuses(packet, hold))
     return hold != nullptr && delivery_.turns_away_stranger(*hold, packet);
@@ -206,7 +213,14 @@ Hold* GateAdmission::begin_closed_hold(const Key& key) {
   const std::optional<ServiceId> service = node_.services.find(key.flow);
   const uint16_t backend = service ? backends_.of_rank(*service, 0).value_or(0) : 0;
   Hold* hold = has_storage() ? table_.add(key, backend, to_seconds(node_.now() + kUdpIdle)) : nullptr;
-  hold != nullptr ? hold->lose_server() : refuse(key, 0, Counter::kRefusedTableFull);
+  if (hold == nullptr) {
+    refuse(key, 0, Counter::kRefusedTableFull);
+    return nullptr;
+  }
+  hold->lose_server();
+  // No server will ever confirm it, and it must take no new flow's place.
+  table_.note_confirmed(*hold);
+  hold->attempt = Hold::Attempt::kNone;
   return hold;
 }
 

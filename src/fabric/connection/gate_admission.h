@@ -34,6 +34,7 @@ class GateAdmission {
   Hold* begin_hold(const msg::Admit& admit, const Key& key, const Packet& packet);
   std::optional<uint16_t> choose_backend(const Key& key, ServiceId service, const Packet& packet) const;
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
+  void announce_udp_flow(const msg::Admit& admit, const Hold& hold);
   bool has_come_before(const msg::Admit& admit, const Hold& hold);
   void refuse(const Key& key, uint32_t isn, Counter why);
 
@@ -43,7 +44,7 @@ class GateAdmission {
   LentHolds& lent_;
   HomeNotices& homes_;
   TcpRepair& tcp_;
-  const ShedFlows& shed_flows_;
+  ShedFlows& shed_flows_;
   const HostView& view_;
   const GateListing& listing_;
   GateDelivery& delivery_;

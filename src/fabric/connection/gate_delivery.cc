@@ -89,6 +89,7 @@ void GateDelivery::drop_blocked(Hold& hold, const Packet& packet) {
   node_.counters.add(Counter::kDropBlocked);
   if (packet.kind != PacketKind::kUdp) return;
   hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
+  hold.udp.excused_at = to_seconds(node_.now());
 }
 
 void GateDelivery::pass(const Peer& from, Hold& hold, const Packet& packet, bool ends_handshake) {

@@ -3,6 +3,7 @@
 #include "fabric/base/invariant.h"
 #include "fabric/base/shares.h"
 #include "fabric/cluster/affinity.h"
+#include "fabric/connection/gate_limits.h"
 
 namespace ff {
 namespace {
@@ -142,17 +143,22 @@ std::vector<size_t> GateExpiry::holds_by_backend() const {
 }
 
 // Overdue holds get half of each bound that could refuse a new flow. Those that came through the silent site
-// are the likeliest to be in use, and grow no more, so they always stay.
+// are the likeliest to be in use, and grow no more, so they always stay. So do blocked ones, whose block may
+// outlast the silence.
 bool GateExpiry::must_make_room(const Hold& hold) const {
   if (!view_.quorum_in_sight() || !view_.has_lately_missed_a_site() ||
-      view_.has_lately_missed(hold.via_site) || udp_timeout_of(node_.settings.services, hold.flow))
+      view_.has_lately_missed(hold.via_site) || udp_timeout_of(node_.settings.services, hold.flow) ||
+      node_.rules.blocks(hold.flow))
     return false;
   const std::optional<ServiceId> service = node_.services.find(hold.flow);
   const double share = service ? node_.settings.services[*service].limits.table_share : 1;
   const auto used = static_cast<double>(table_.size());
   const auto most = static_cast<double>(node_.settings.max_flows);
   const auto unconfirmed = static_cast<double>(table_.unconfirmed(hold.flow));
-  return 2 * used > most * share ||
+  if (service && share != 1 &&
+      2 * static_cast<double>(holds_of_service(table_, backends_, *service)) > most * share)
+    return true;
+  return 2 * used > most ||
          (hold.unconfirmed() && 2 * unconfirmed > (most - used + unconfirmed) * kCommonShare);
 }
 
@@ -187,7 +193,6 @@ void GateExpiry::keep_through_block(Hold& hold) const {
   if (!node_.rules.blocks(hold.flow) || udp_timeout_of(node_.settings.services, hold.flow)) return;
   if (hold.unconfirmed() && hold.heard_at == hold.udp.first_heard_at) return;
   hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
-  hold.udp.excused_at = to_seconds(node_.now());
 }
 
 void GateExpiry::tell_if_half_open(const Hold& hold, Seconds now) {

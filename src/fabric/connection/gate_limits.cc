@@ -2,6 +2,13 @@
 
 namespace ff {
 
+size_t holds_of_service(const HoldTable& table, const Backends& backends, ServiceId service) {
+  size_t holds = 0;
+  for (size_t backend = 0; backend < backends.count(); ++backend)
+    holds += backends.service_of(backend) == service ? table.sizes_by_backend()[backend] : 0;
+  return holds;
+}
+
 // One record by chance from each of many equal stretches.
 void GateLimits::draw(absl::FunctionRef<void(const Hold&)> take) {
   const std::span<const Hold> records = table_.records();
@@ -50,11 +57,7 @@ size_t GateLimits::unconfirmed_of_noisy(const Flow& flow) {
 bool GateLimits::has_its_share(ServiceId service) const {
   const double share = node_.settings.services[service].limits.table_share;
   const auto most = static_cast<size_t>(share * static_cast<double>(node_.settings.max_flows));
-  if (share == 1 || table_.size() < most) return false;
-  size_t holds = 0;
-  for (size_t backend = 0; backend < backends_.count(); ++backend)
-    holds += backends_.service_of(backend) == service ? table_.sizes_by_backend()[backend] : 0;
-  return holds >= most;
+  return share != 1 && table_.size() >= most && holds_of_service(table_, backends_, service) >= most;
 }
 
 bool GateLimits::meets_a_limit(const Packet& first, const Hold* hold) {

@@ -8,6 +8,8 @@
 
 namespace ff {
 
+size_t holds_of_service(const HoldTable& table, const Backends& backends, ServiceId service);
+
 class GateLimits {
  public:
   GateLimits(const Node& node, HoldTable& table, const Backends& backends)

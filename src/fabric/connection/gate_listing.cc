@@ -35,7 +35,10 @@ void GateListing::on_query(Peer& from, const msg::Query& query) {
     if (query.asker != msg::Asker::kHome) hold->on_lookup(to_seconds(node_.now()));
     node_.transport.send(
         from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns(), hold->is_quiet_udp()});
-  } else if (may_deny && bars_.heed(from, query.flow, query.bar_ms)) {
+    return;
+  }
+  if (query.asker != msg::Asker::kHome) shed_flows_.on_client(key);
+  if (may_deny && bars_.heed(from, query.flow, query.bar_ms)) {
     // Until the gate opens, the votes for our id may be another host's.
     const Ballot releases =
         table_.header().minimums_read && kept_votes_.may_free(query.flow) ? floor() : Ballot::kNone;

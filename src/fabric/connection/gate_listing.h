@@ -14,8 +14,13 @@ namespace ff {
 class GateListing {
  public:
   GateListing(Node& node, HoldTable& table, const LentHolds& lent, const Deposits& deposits,
-              const KeptVotes& kept_votes)
-      : node_(node), table_(table), lent_(lent), deposits_(deposits), kept_votes_(kept_votes) {}
+              const KeptVotes& kept_votes, ShedFlows& shed_flows)
+      : node_(node),
+        table_(table),
+        lent_(lent),
+        deposits_(deposits),
+        kept_votes_(kept_votes),
+        shed_flows_(shed_flows) {}
 
   void on_query(Peer& from, const msg::Query& query);
   void on_yield(Peer& from, const msg::Yield& yield);
@@ -38,6 +43,7 @@ class GateListing {
   const LentHolds& lent_;
   const Deposits& deposits_;
   const KeptVotes& kept_votes_;
+  ShedFlows& shed_flows_;
   Bars bars_{node_};
   Yields yields_{node_, table_.header()};
   PageServer pages_{node_};

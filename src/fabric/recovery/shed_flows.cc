@@ -27,6 +27,16 @@ bool ShedFlows::matches(const Flow& flow) const {
   return !knows_all_ || (bits_of(key) & ~words_[key.hash]) == 0;
 }
 
+void ShedFlows::on_client(const Key& key) {
+  if (!may_have(key.flow)) return;
+  const Time now = node_.clocks.awake();
+  Time& first_at = first_heard_at_[key.hash];
+  const bool is_again = first_at != Time{} && now - first_at < kUdpIdle;
+  if (is_again && now - first_at <= kDeadline) return;  // It may be the same datagram.
+  if (is_again) end_at_ = now + kUdpIdle;
+  first_at = now;
+}
+
 void ShedFlows::tick(bool clients_may_be_unheard) {
   if (!any()) return;
   if (clients_may_be_unheard) end_at_ = node_.clocks.awake() + kUdpIdle;

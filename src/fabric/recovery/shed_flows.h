@@ -8,6 +8,7 @@
 
 #include "fabric/node.h"
 #include "fabric/tables/hold_table.h"
+#include "table/recent_names.h"
 #include "table/zeroed_array.h"
 
 namespace ff {
@@ -20,6 +21,9 @@ class ShedFlows {
   void add(const Key& key);
   bool any() const { return header_.has_shed_flows != 0; }
   bool may_have(const Flow& flow) const { return any() && matches(flow); }
+  // A client has sent on a tuple with no hold. One that goes on so has been refused, and keeps the shed flows
+  // open.
+  void on_client(const Key& key);
   // They all end together, when their clients could have been heard for as long as a flow may be idle.
   void tick(bool clients_may_be_unheard);
 
@@ -30,6 +34,7 @@ class ShedFlows {
   HoldTable::Header& header_;
   bool knows_all_ = !any();
   Time end_at_ = node_.clocks.awake() + kUdpIdle;
+  RecentNames<Time> first_heard_at_;
   // 32 MiB, in which 16 million flows match one other tuple in 200.
   mutable ZeroedArray<uint64_t, size_t{1} << 22> words_;
 };
