@@ -23,6 +23,6 @@ The next agent cannot open the last one's programs without `CAP_SYS_ADMIN`, so i
 
 Tcx treats `TC_ACT_STOLEN` as "next". The copies of replies that are shown to netfilter then reached the players, until they were dropped instead.
 
-A tester of the fix found that tcx programs move with their device into a container, some of whose players then hung. The programs now stand aside on a device that has left the host. That tester also found that a deleted egress filter no longer came back, and that `--leave` missed a program whose TUN device had gone. Both are mended.
+A tester of the fix found that tcx programs move with their device into a container, some of whose players then hung. The programs now stand aside on a device that has left the host. That tester also found that a deleted egress filter no longer came back, and that `--leave` missed a program whose TUN device had gone. And each failed start left its programs, until a list was full. A starting agent now removes all but the newest.
 
 **Tests.** `test_other_filters.py`, `test_new_devices.py` and `test_without_tcx.py`. The last hides tcx by seccomp. No real Linux 6.1 was run.

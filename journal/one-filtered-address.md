@@ -8,4 +8,6 @@
 
 **Cost.** A heartbeat closes services, and not addresses. So if only one host has a filtered address, it now refuses its share of that address's players, where the other hosts used to get them. That is a known issue.
 
-**Tests.** `test_a_filtered_address_leaves_the_hosts_other_addresses_open`, `ReplyTestTest.AnotherServicesFilterLeavesThisOneOpen`.
+**Failed.** A tester of the fix found that a service with only IPv6 addresses, which no probe tries, stayed open behind a check of every source. It now closes when all the host's probed addresses have failed.
+
+**Tests.** `test_a_check_of_every_source_closes_many_services_soon`, `test_a_filtered_address_leaves_the_hosts_other_addresses_open`, `ReplyTestTest.AnotherServicesFilterLeavesThisOneOpen`.

@@ -107,7 +107,7 @@ void DeviceHooks::hook(unsigned index, const Device& device, Role role, Round& r
     tcx_.hook(index, TcHook::kIngress);
     filters_.unhook(index);
   }
-  if (found.earlier && has_looked_ && clock_now() < round.ends) tcx_.remove_earlier(index);
+  if (found.earlier && has_looked_ && has_dismissed_ && clock_now() < round.ends) tcx_.remove_earlier(index);
 }
 
 void DeviceHooks::hook_by_filters(unsigned index, const Device& device, Role role, Round& round) {

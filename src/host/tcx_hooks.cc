@@ -30,7 +30,8 @@ bool TcxHooks::look(unsigned tun) {
   if (!TcxList{kLoopback}.read()) return false;
   found_.clear();
   held_ = netlink_.list_held_programs(tun);
-  if (std::exchange(tun_, tun) == 0) earlier_ = held_;
+  is_starting_ = std::exchange(tun_, tun) == 0;
+  if (is_starting_) earlier_ = held_;
   for (const auto& [hook, id] : own_) {
     if (held_.insert(id).second) netlink_.hold_program(tun, programs_.program(program_at(hook)), id);
   }
@@ -61,9 +62,10 @@ void TcxHooks::hook(unsigned index, TcHook hook) {
   const std::vector<uint32_t> ids = ids_in(list);
   if (!ids.empty() && is_ours(ids.front())) return;
   // Agents that fail as they start would fill the list.
+  const size_t most_earlier = is_starting_ ? 1 : 4;
   size_t earlier = 0;
   for (const uint32_t id : ids) {
-    if (earlier_.contains(id) && ++earlier > 1) list.remove(id);
+    if (earlier_.contains(id) && ++earlier > most_earlier) list.remove(id);
   }
   // A list takes a program only once, so another does its work while it moves.
   std::optional<Descriptor> deputy;

@@ -41,6 +41,7 @@ class TcxHooks {
   std::map<TcHook, uint32_t> own_;
   Netlink netlink_;
   unsigned tun_ = 0;
+  bool is_starting_ = true;
   std::set<uint32_t> held_;
   std::set<uint32_t> earlier_;
   std::set<uint32_t> found_;  // In this round.

@@ -4,16 +4,18 @@ import contextlib
 import errno
 import functools
 import itertools
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from socket import AF_INET, IPPROTO_IP, SOCK_DGRAM, socket
 
 import pytest
 from harms import EndedError, nobody_ended
-from harness import ECHO_PORT, SMALLEST_TOPOLOGY, Lab, let_nodes_look, wait_until
+from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, Lab, let_nodes_look, wait_until
 from one_host import (
     HOST,
     SilenceError,
+    add_setting,
     assert_served,
     exchange,
     fault,
@@ -136,6 +138,27 @@ def test_known_issue_the_players_of_a_filtered_address_go_to_another_host(lab: L
         for _ in range(40):
             with nobody_ended(), lab.open(AF_INET, place="router") as player:
                 player.connect((new, ECHO_PORT))
+
+
+def test_a_check_of_every_source_closes_many_services_soon(tmp_path: Path) -> None:
+    """It is at the host's four exits. One service has no address that a probe can try."""
+    topology = SMALLEST_TOPOLOGY.replace("forwarders_per_site = 1", "forwarders_per_site = 4")
+    with one_host_lab(tmp_path, topology) as lab:
+        config = Path(lab.backend(1, 0)["config"])
+        site = tomllib.loads(config.read_text())["node"]["site"]
+        add_setting(lab, f'replies = "forwarder"\nexit_sites = ["{site}"]')
+        restart_agent(lab)
+        others = {f"g{number}": f"192.0.2.{100 + number}" for number in range(7)} | {"six": "2001:db8:77::1"}
+        services = [service(name, [address], ECHO_PORT) for name, address in others.items()]
+        apply(lab, service("game", list(lab.vips.values()), ECHO_PORT) + "".join(services))
+        for name in others:
+            lab.run(HOST, PROGRAM, "backend", "add", name, "--service", name, "--config", config)
+        with at_switch(
+            lab, [f"forwarder 1 {number}" for number in range(4)], "ip saddr != 198.18.0.0/16 drop"
+        ):
+            wait_until(
+                lambda: lab.forwarder_statuses(0)[0]["hosts_accepting"] == 0, "it closes", patience_s=6
+            )
 
 
 def test_all_are_served_if_one_of_two_exits_is_behind_a_source_check(tmp_path: Path) -> None:

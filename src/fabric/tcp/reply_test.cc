@@ -74,14 +74,24 @@ Time ReplyTest::tick(bool is_in_order) {
   review();
   review_exits();
   hurry_for_newcomer();
-  const auto turn_of = [&](const Test& test) { return can_probe(test) ? test.due : Time::max(); };
-  Test& next = *std::ranges::min_element(tests_, {}, turn_of);
   if (!is_in_order || node_.peers.membership() == nullptr) {
     silent_since_ = Time::max();
-  } else if (turn_of(next) <= node_.now()) {
-    start_trial(next);
+  } else {
+    for (const bool of_an_exit : {false, true}) start_next_trial(of_an_exit);
   }
   return due_ = node_.now() + kBeat / 2;
+}
+
+// An exit that has begun to fail goes first, so that it is left before the host's own probes fail by it.
+void ReplyTest::start_next_trial(bool of_an_exit) {
+  const auto is_due = [&](const Test& test) {
+    return (test.exit != NodeId::kNone) == of_an_exit && test.due <= node_.now() && can_probe(test);
+  };
+  const auto turn_of = [&](const Test& test) {
+    const bool is_urgent = of_an_exit && test.misses > 0 && test.misses < kMissesOfAnExit;
+    return std::tuple(!is_due(test), !is_urgent, test.due);
+  };
+  if (Test& next = *std::ranges::min_element(tests_, {}, turn_of); is_due(next)) start_trial(next);
 }
 
 bool ReplyTest::can_probe(const Test& test) const {
@@ -193,7 +203,7 @@ void ReplyTest::Test::note_proven(Time at, Duration rest) {
 bool ReplyTest::Test::has_failed() const { return exit == NodeId::kNone && misses >= kMissesOfAFault; }
 
 // No probe can try the other family. If a service's tested addresses have all failed, the network seems to
-// check every source, and only a client can show otherwise.
+// check every source, and only a client can show otherwise. A service that has none goes by the host's.
 bool ReplyTest::is_shut(const Test& test) const {
   if (can_probe(test)) return test.has_failed();
   return (unheard_ >> test.service & 1) != 0 && !receipts_.has_proof(test.source.address);
@@ -220,6 +230,7 @@ void ReplyTest::review() {
     }
   }
   unheard_ = failed & ~sound;
+  if (failed != 0 && sound == 0) unheard_ = ~uint64_t{0} >> (kMaxServices - node_.settings.services.size());
   review_addresses();
 }
 

@@ -87,6 +87,7 @@ class ReplyTest {
   };
 
   void list_tests();
+  void start_next_trial(bool of_an_exit);
   void start_trial(Test& test);
   void send_controls(const Test& test, Peer& witness, std::span<const SiteId> far_sites);
   Peer* forwarder_in(SiteId site, size_t turn) const;
@@ -109,9 +110,9 @@ class ReplyTest {
   ReplySender& sender_;
   const uint64_t first_nonce_;
   std::vector<Test> tests_;
-  uint32_t lists_ = 0;              // The node's services when those were listed.
-  std::vector<NodeId> exits_;       // And its exits.
-  std::array<Trial, 64> trials_{};  // The latest, by number.
+  uint32_t lists_ = 0;               // The node's services when those were listed.
+  std::vector<NodeId> exits_;        // And its exits.
+  std::array<Trial, 128> trials_{};  // The latest, by number.
   uint64_t last_trial_ = 0;
   Time due_{};
   Time heard_at_{};  // Any probe that the host has sent itself.
