@@ -11,7 +11,8 @@
 **Failed.** To believe a site's only monitor. A model-labelled tester made that one path lossy, and the host closed though all its others were sound. It now takes two senders, or one and the like loss of the datagrams from other sites. Those alone close no host, since the links may be at fault.
 Tests: `OneWay.OneLossyPathClosesNoHost`, `OneWay.NorDoLossyPathsFromEveryOtherSite`, `Ways.ALossyHostSaysSoThoughItsSiteHasOneForwarder`. Soundings within a site use another channel, so that a narrow host's lost ones do not count.
 
-**Left.** The connections that it already has: `KnownIssueWays.NobodyHangsAtAHostThatLosesMostOfWhatItIsSent`. No cure was built.
+**Left.** The connections that it already has: `KnownIssueWays.NobodyHangsAtAHostThatLosesMostOfWhatItIsSent`.
+Two cures were tried on that test, where 9 of 48 connections hang, and neither was kept. Resetting those whose server's bytes go unacknowledged for a second reset 14, and 8 still hung: the host never sees the segments that it loses. Resetting all of them after a second of the fault left none hanging, but reset 41.
 A verdict by the rate of loss would reset the players who get through. Copies would have to be about twelve of each packet, sent to a link that may be losing because it is full.
 Nor can one connection be judged in time. Take two runs in which its client's segment and first two resends are lost, as two in five are. In one the next resend gets through, and in the other none does.
 Until then no node can tell them apart, and the first is owed no reset.

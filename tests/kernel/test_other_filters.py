@@ -1,12 +1,13 @@
 """Other programs' filters and hooks on a game host's uplink, which harm no packet."""
 
+import select
 from collections.abc import Iterator
 from pathlib import Path
 from socket import AF_INET, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import ECHO_PORT, PROGRAM, TUN, Lab, read_greeting, readable, wait_until
+from harness import ECHO_PORT, PROGRAM, TUN, Lab, read_greeting, wait_until
 from hooks import BPF_F_BEFORE, TCX, needs_tcx, passing_hooks, programs_at
 from one_host import (
     GIVE_A_CLASS,
@@ -52,7 +53,7 @@ def test_players_outlast_a_stall_behind_an_earlier_ingress_filter(lab: Lab) -> N
     restart_agent(lab, script)
     with players(lab) as sockets:
         with lab.frozen(lab.backend(1, 0)):
-            assert not readable(sockets, 3)
+            assert not select.select(sockets, [], [], 3)[0]  # The fabric's patience is in real time.
         for player in sockets:
             exchange(player)
 
