@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from gap import FAMILIES, PLACES, PLAYERS_SITE, PORT, Arena, topology, worst_net_delay_s
-from harness import Lab, receive_exactly
+from harness import Lab, readable, receive_exactly
 from running_clock import Stopwatch, excused_s, rest
 from stalls import STRICT
 
@@ -121,6 +121,21 @@ def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> 
 
 class LateError(Exception):
     pass
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="journal/strict-tests.md")
+def test_known_issue_an_agent_that_is_started_within_the_second_is_in_time(tmp_path: Path) -> None:
+    with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
+        arena = Arena(lab)
+        matches = [arena.join("quiet") for _ in range(32)]
+        began = time.monotonic()
+        lab.take_agent_away(1, 0, for_ms=950)
+        for match in matches:
+            match.client.connection.sendall(b"1")
+        for match in matches:
+            assert readable([match.server.connection, match.client.connection], 20)
+        if (away_s := time.monotonic() - began) > 1:
+            raise LateError(away_s)
 
 
 def delay_of_a_young_far_connection(tmp_path: Path, gap_ms: int) -> float:
