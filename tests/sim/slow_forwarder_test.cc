@@ -91,6 +91,18 @@ TEST_P(ASlowMonitor, TakesNoStalledAgentForDead) {
   }
 }
 
+TEST_P(ASlowMonitor, NorIfNoOtherSiteCanAskTheKernel) {
+  Steered stage(punctual_plan({1}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.connect();
+  stage.forwarder(0, 0).starve(GetParam().waits, GetParam().runs, stage.world.now() + 30s);
+  stage.run_for(2s);
+  stage.hosts_of(0).front()->pause();
+  const auto has_verdict = [&] {
+    return !stage.fleet.forwarders.front().forwarder()->status().dead_nodes.empty();
+  };
+  EXPECT_FALSE(stage.world.timeline.run_until(has_verdict, 4900ms));
+}
+
 // The players come to site 2, and site 1 is lost. A node that has stopped for good costs them nothing after
 // 10 s, and one that runs now and then should be no worse.
 void expect_no_worse_than_stopped(const std::function<Process&(Stage&)>& choose) {
