@@ -13,6 +13,7 @@
 #include "io/clock.h"
 #include "io/poller.h"
 #include "io/socket_address.h"
+#include "io/tcx.h"
 #include "io/tun.h"
 #include "io/udp_socket.h"
 #include "lab/kernel/net_namespace.h"
@@ -317,7 +318,8 @@ TEST_P(TunnellingTest, AFloodIsShedAndCountedButNoOpenConnectionNorAnotherAddres
   expect_first_tries_to_be_shed();
   EXPECT_TRUE(TunnelHeader::begins(send(lend_and_build({})).bytes));
   forwarder_->inside([&] {
-    if (attach_before_tc(tun_->restore(), programs_.object().program("shedding")))  // From Linux 6.6 on.
+    if (TcxList{tun_->restore(), TcHook::kEgress}.link_first(
+            programs_.object().program("shedding")))  // From Linux 6.6 on.
       detach_tc(tun_->restore(), TcHook::kEgress);
   });
   expect_first_tries_to_be_shed();
