@@ -6,6 +6,8 @@
 
 **Fix.** It already reads all routes, and now keeps the networks of those that drop packets. It asks the kernel about each player in one, as it does on a host with no default route.
 
-**Cost.** A host with such a route, as any with Calico, compares each newcomer with up to 256 networks, and keeps walking its table at a slow pace. With more, it asks the kernel about everybody.
+**Cost.** A host with such a route, as any with Calico, searches those networks for each newcomer, and keeps walking its table at a slow pace.
+
+**Failed.** A tester of the fix found two faults in its first form. It asked from the first anycast address, so one game's ban reset another's players. A player is now ended only if no address reaches it, and never on a host that routes by marks; a banned player still hangs in those cases. And beyond 256 networks it asked about everybody, which took a quarter of a core.
 
 **Test.** `test_a_player_in_a_hosts_blackhole_is_answered`.

@@ -35,7 +35,7 @@ void Exits::read_on() {
 }
 
 void Exits::note(const RouteEntry& route) {
-  if (route.hops.empty() && route.to.bits != 0) note_hole(route.to);
+  if (route.hops.empty() && route.to.bits != 0) these_holes_.push_back(route.to);
   const bool is_network = route.to.bits < Prefix::host(route.to.address).bits;
   for (const NextHop& hop : route.hops) {
     if (!hop.gateway && !route.was_added) continue;
@@ -43,12 +43,6 @@ void Exits::note(const RouteEntry& route) {
     Reach& reach = this_lap_[hop.device];
     reach = std::max(reach, hop.gateway || is_network ? kToANetwork : single);
   }
-}
-
-void Exits::note_hole(const Prefix& hole) {
-  constexpr size_t kMostHoles = 256;
-  if (these_holes_.size() == kMostHoles) these_holes_ = {Prefix::everything(hole.address.is_v4())};
-  if (these_holes_.empty() || these_holes_.front().bits != 0) these_holes_.push_back(hole);
 }
 
 std::set<unsigned> Exits::devices(Reach least) const {

@@ -17,12 +17,11 @@ class Exits {
   // One call reads all the routes of a host that has up to about ten thousand.
   void read_on();
   std::set<unsigned> devices(Reach least) const;
-  // The networks that some route drops, or all of them if those are many.
+  // The networks that some route drops.
   const std::vector<Prefix>& holes() const { return last_holes_; }
 
  private:
   void note(const RouteEntry& route);
-  void note_hole(const Prefix& hole);
 
   RouteList list_;
   bool has_begun_ = false;

@@ -28,13 +28,16 @@ class PlayerRoutes {
     (v4 ? v4_ : v6_) = routing;
   }
   // Whatever the routing, the kernel is asked about the players in these networks.
-  void set_holes(bool v4, const std::vector<Prefix>& holes) {
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(holes_, [&](const auto& hole) { return hole.first.is_v4() == v4; });
+  void set_holes(bool v4, std::vector<Prefix> holes) {
+    std::ranges::sort(holes, {}, [](const Prefix& hole) { return std::pair(hole.address.bytes, hole.bits); });
+    Ranges ranges;
     for (const Prefix& hole : holes) {
-      if (hole.address.is_v4() == v4) holes_.emplace_back(hole.address, hole.last());
+      if (ranges.empty() || ranges.back().second < hole.address.bytes)
+        ranges.emplace_back(hole.address.bytes, hole.last().bytes);
     }
-    has_holes_ = !holes_.empty();
+    const std::scoped_lock lock(mutex_);
+    (v4 ? holes_v4_ : holes_v6_).swap(ranges);
+    has_holes_ = !holes_v4_.empty() || !holes_v6_.empty();
   }
 
   // This one goes the other way.
@@ -48,7 +51,7 @@ class PlayerRoutes {
     if (routing == Routing::kNone) return false;
     if (routing == Routing::kDefault && !has_holes_) return true;
     const std::scoped_lock lock(mutex_);
-    if (routing == Routing::kDefault && !is_in_a_hole(player)) return true;
+    if (routing == Routing::kDefault) return !is_in_a_hole(player) || is_reached_from_any(player);
     const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
     const std::optional<FoundRoute> route =
         source != anycast_.end() ? netlink_.find_route(player, *source) : std::nullopt;
@@ -63,10 +66,18 @@ class PlayerRoutes {
   }
 
  private:
+  using Range = std::pair<decltype(IpAddress::bytes), decltype(IpAddress::bytes)>;  // Its first and last.
+  using Ranges = std::vector<Range>;                                                // In order, and apart.
+
   bool is_in_a_hole(const IpAddress& player) const {
-    return std::ranges::any_of(holes_, [&](const auto& hole) {
-      return hole.first.is_v4() == player.is_v4() && hole.first.bytes <= player.bytes &&
-             player.bytes <= hole.second.bytes;
+    const Ranges& holes = player.is_v4() ? holes_v4_ : holes_v6_;
+    const auto hole = std::ranges::lower_bound(holes, player.bytes, {}, &Range::second);
+    return hole != holes.end() && hole->first <= player.bytes;
+  }
+  // A rule may keep a hole to one game's address, and the others' players must go on.
+  bool is_reached_from_any(const IpAddress& player) {
+    return std::ranges::any_of(anycast_, [&](const IpAddress& source) {
+      return source.is_v4() == player.is_v4() && netlink_.find_route(player, source);
     });
   }
 
@@ -75,7 +86,8 @@ class PlayerRoutes {
   std::mutex mutex_;
   std::vector<NextHop> silent_v4_;
   std::vector<NextHop> silent_v6_;
-  std::vector<std::pair<IpAddress, IpAddress>> holes_;  // The first and last address of each.
+  Ranges holes_v4_;
+  Ranges holes_v6_;
   std::atomic<bool> has_holes_ = false;
   std::atomic<bool> seem_lost_ = false;
   std::atomic<Routing> v4_ = Routing::kDefault;

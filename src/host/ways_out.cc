@@ -99,7 +99,9 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
   if (own) way.usual_exits = own->devices();
   if (replies) way.usual_exits.merge(replies->devices());
   family.exits.read_on();
-  routes_.set_holes(v4, family.exits.holes());
+  // A mark may lead the replies round them.
+  const std::vector<Prefix>& holes = family.exits.holes();
+  routes_.set_holes(v4, holes.empty() || netlink_.routed_marks() == 0 ? holes : std::vector<Prefix>{});
   // A host that does not forward has no routed containers.
   way.exits = family.exits.devices(replies || forwards(v4) ? Exits::kToANetwork : Exits::kToAPublicAddress);
   way.exits.insert(way.usual_exits.begin(), way.usual_exits.end());

@@ -108,6 +108,19 @@ def test_a_player_in_a_hosts_blackhole_is_answered(lab: Lab) -> None:
         player.connect((lab.vips[AF_INET], ECHO_PORT))
 
 
+def test_a_ban_at_one_address_spares_the_players_of_another(lab: Lab) -> None:
+    new = "192.0.2.99"
+    shell(lab, "router", f"ip route replace {new} via {lab.info['forwarders'][0]['address']} metric 1")
+    apply(lab, service("game", [*lab.vips.values(), new], ECHO_PORT))
+    shell(
+        lab, HOST, f"ip route add prohibit 198.18.0.1 table 9; ip rule add from {lab.vips[AF_INET]} table 9"
+    )
+    let_nodes_look()
+    with lab.open(AF_INET, SOCK_DGRAM, place="router") as player:
+        player.connect((new, ECHO_PORT))
+        exchange(player)
+
+
 @contextlib.contextmanager
 def filtered_address(lab: Lab) -> Iterator[str]:
     """The game has one more, and the host has found that it may not send from that."""
