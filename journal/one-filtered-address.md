@@ -4,10 +4,10 @@
 
 **Cause.** Any failed test of replies was a fault of the whole host. It also took every connection out of the kernel, and a client's resend at any address counted against the failed one.
 
-**Fix.** Each address of each service fails by itself, and clients' evidence counts only for their own address. A service closes when it has no address left. The status still reports the fault.
+**Fix.** Each address of each service fails by itself, and clients' evidence counts only for their own address. A service closes when it has no tested address left. The status still reports the fault.
 
 **Cost.** A heartbeat closes services, and not addresses. So if only one host has a filtered address, it now refuses its share of that address's players, where the other hosts used to get them. That is a known issue.
 
-**Failed.** A tester of the fix found that a service with only IPv6 addresses, which no probe tries, stayed open behind a check of every source. It now closes when all the host's probed addresses have failed.
+**Failed.** A tester of the fix found that a service with only IPv6 addresses, which no probe tries, stayed open behind a check of every source. It now closes when all the host's probed addresses have failed. That tester also found that an IPv6 client's proof reopened a host whose only IPv4 address had failed, which then refused its share of the IPv4 players. Such a service now stays closed, so a check of IPv4 on every host still closes IPv6 too.
 
 **Tests.** `test_a_check_of_every_source_closes_many_services_soon`, `test_a_filtered_address_leaves_the_hosts_other_addresses_open`, `ReplyTestTest.AnotherServicesFilterLeavesThisOneOpen`.

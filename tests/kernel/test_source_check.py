@@ -51,6 +51,18 @@ def test_a_host_behind_a_source_check_refuses_its_players_until_that_ends(lab: L
     assert_served(lab)
 
 
+def test_an_ipv6_player_goes_on_there_and_does_not_reopen_it(lab: Lab) -> None:
+    def has_closed() -> bool:
+        exchange(tcp)
+        return not lab.forwarder_statuses(0)[0]["hosts_accepting"]
+
+    with players(lab, families=[AF_INET6]) as (tcp, _), source_check(lab):
+        wait_until(has_closed, "the host closes")
+        for _ in range(10):
+            time.sleep(0.1)
+            assert has_closed()
+
+
 def test_a_filter_on_the_way_to_the_forwarders_closes_no_host(lab: Lab) -> None:
     rule = f"ip saddr {lab.vips[AF_INET]} ip daddr 198.18.0.0/16 drop"
     with firewall(lab, "router", "prerouting", rule):

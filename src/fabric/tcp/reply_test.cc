@@ -232,6 +232,7 @@ void ReplyTest::review() {
   unheard_ = failed & ~sound;
   if (failed != 0 && sound == 0) unheard_ = ~uint64_t{0} >> (kMaxServices - node_.settings.services.size());
   review_addresses();
+  closed_ |= failed & ~sound;  // Whatever the other family does, or these players would find no other host.
 }
 
 void ReplyTest::review_addresses() {

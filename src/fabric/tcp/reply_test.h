@@ -31,7 +31,7 @@ class ReplyTest {
   // Empty unless the replies from some address do not get out.
   const std::string& fault() const { return fault_; }
   bool refuses(const Flow& flow) const;
-  // A bit for each service that has no address left.
+  // A bit for each service that has no tested address left.
   uint64_t closed() const { return closed_; }
   // Its address is tested soon, so that it can be refused in time.
   void on_newcomer(const Flow& flow) { newcomer_ = flow; }
