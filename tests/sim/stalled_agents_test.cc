@@ -125,7 +125,7 @@ TEST_P(StalledAgents, HaveTheirFiveSecondsThoughTheirSiteLosesItsForwardersMeanw
 }
 
 TEST_P(StalledAgents, AndThoughThoseForwardersComeBackFirst) {
-  for (const Duration away : {1200ms, 2500ms}) {
+  for (Duration away = 800ms; away < 2600ms; away += 37ms) {
     Stalling stage({1, 1, 1}, GetParam());
     stage.each_host(&Process::crash);
     stage.forwarder(0, 0).crash();

@@ -133,7 +133,7 @@ Health PeerHealth::judge(Peer& peer) const {
       (peer.fell_with_site || falls) && said != Health::kAlive && has_watched && has_quorum();
   if (!has_watched || !is_unheard) return said;
   const Time now = clocks_.awake();
-  const bool is_overdue = peer.fell_with_site && !peer.echoes && peer.doubted_since &&
+  const bool is_overdue = peer.fell_with_site && !peer.echoes && !peer.has_stalled && peer.doubted_since &&
                           now - peer.troubled_since >= kDoubtIsDeathAfter &&
                           now >= site.reacquainted_at - kReacquaintance + kSuspectAfter;
   return peer.verdict == Health::kDead || is_overdue ? Health::kDead : said;
