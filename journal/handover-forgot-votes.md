@@ -32,3 +32,7 @@ It restarts the agents one by one, and then the forwarders. Each trial ran once,
 | 300,600 connections, with [ballots from the future](ballots-from-the-future.md) that 0.5.0 had made | Each forwarder had every vote afterwards. A host died 12 s later, and all 211 of its TCP clients were reset within 2 s. |
 
 Kubernetes was not run. A waiting `agent --supervise` had its agent running 0.13 s after the old one had stopped.
+
+The first two trials were repeated after the agent's table had changed its format, on a machine that was busy with other work. In the drill all 7,111 connections survived, and none was refused.
+In three runs with real sockets, each of over 3,300 players went on, and two newcomers were refused in the first. The slowest echoes took 1.50, 1.58 and 0.94 s, and were not traced.
+In the last run a new agent took up to 0.6 s to start.
