@@ -31,7 +31,10 @@ The 3,263 resets came in eight bursts. Each struck only the host whose agent was
 That fits the rule for an agent that is silent for 5 s, since on those cores such a turn often brought no CPU at all. The heartbeats themselves were not recorded. No reset had the cause `cut`.
 
 Some of the added late deliveries may be players who used to be reset. That was not checked. The agents' memory grows alike in both, and was not traced.
-The scenario has since been given 420 s without load, and restarts no agent while one is starved.
+The scenario has since been given 420 s without load, and restarts no agent while one is starved. Its first five minutes then had 80,012 connections, with no wrong reset and no hang.
+That run ended with a site dark, so nothing yet shows that the holds that were left go away.
+
+A site's loss under 60,000 connections and 3,000 new a second held on five cores, with five copies and with three, as it does with 0.5.0.
 
 ## Not built
 
