@@ -88,12 +88,9 @@ void HostServers::look(const std::map<unsigned, Device>& devices) {
   absl::flat_hash_set<IpAddress> addresses;
   for (const auto& [index, device] : devices)
     addresses.insert(device.addresses.begin(), device.addresses.end());
-  {
-    const std::scoped_lock lock(mutex_);
-    addresses.insert(anycast_.begin(), anycast_.end());
-    own_addresses_.swap(addresses);
-  }
-  watch_.look(devices);
+  const std::scoped_lock lock(mutex_);
+  addresses.insert(anycast_.begin(), anycast_.end());
+  own_addresses_.swap(addresses);
 }
 
 bool HostServers::is_own(const IpAddress& address) const {

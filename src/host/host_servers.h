@@ -55,11 +55,13 @@ class HostServers {
   // Their claims must end. Each comes again until they have.
   std::vector<ReplacedTarget> take_replaced(Time now);
   void ask_soon(const IpAddress& target) { watch_.ask_soon(target); }
-  // True once whenever look() should be called soon.
+  // True once whenever look_at_targets() should be called soon.
   bool take_hurry() { return watch_.take_hurry(); }
 
   // This one is for the thread that watches the network.
   void look(const std::map<unsigned, Device>& devices);
+  // This one has a thread of its own, since that one may wait long for the kernel.
+  void look_at_targets() { watch_.look(); }
 
  private:
   struct Loss {

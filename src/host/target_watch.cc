@@ -70,13 +70,14 @@ std::vector<TargetNews> TargetWatch::take_to_forget() {
   return std::exchange(to_forget_, {});
 }
 
-void TargetWatch::look(const std::map<unsigned, Device>& devices) {
+void TargetWatch::look() {
   if (!is_started_) return;
   take_wishes();
   // Linux would send the next container's packets to the last one's hardware address.
   for (const TargetNews& gone : take_to_forget()) netlink_.forget_neighbour(gone.device, gone.address);
   if (servers_.empty()) return save();
   if (!calls_) calls_.emplace();
+  const std::map<unsigned, Device> devices = list_devices();
   const Time now = clock_now();
   calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));
   for (auto& [address, server] : servers_) {

@@ -37,8 +37,8 @@ class TargetWatch {
       : file_(state_dir / "target-stations"),
         sources_(programs.map<uint32_t, bpf::LinkSources>("link_sources_map")) {}
 
-  // For the thread that watches the network.
-  void look(const std::map<unsigned, Device>& devices);
+  // For the thread that watches them.
+  void look();
 
   // The others are for the packet thread. Before this one nothing is watched, and after it the news has the
   // containers that went while no agent ran. It returns their addresses.

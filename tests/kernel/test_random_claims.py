@@ -238,3 +238,13 @@ def test_the_next_container_is_another_server_though_its_process_has_the_same_nu
     wait_until(lambda: play.insist(f"{claim}{second.target}") == 200, "the first claim lapses")
     player.assert_is_told()
     assert not second.heard
+
+
+def test_a_container_that_comes_and_goes_just_after_a_restart_passes_on_no_player(play: Play) -> None:
+    """It has several tries, since each must fit into the agent's first moments."""
+    for _ in range(3):
+        play.restart_agent()
+        play.boxes = dict.fromkeys(BOXES, play.boxes[3])
+        play.claim()
+        play.replace_container()
+        play.judge()
