@@ -20,6 +20,14 @@ def take_snapshot(fabric: Fabric) -> None:
     await_followers(fabric)
 
 
+def start_copy(fabric: Fabric) -> str:
+    """Of etcd, beside the real one. Returns its URL."""
+    words = [word.replace(":703", ":704") for word in fabric.processes["etcd"].args]
+    take_snapshot(fabric)
+    fabric.spawn("copy", words, [f"--data-dir={fabric.folder}/snapshot"])
+    return fabric.etcd.replace(":703", ":704")
+
+
 def lose_etcd(fabric: Fabric) -> None:
     """It comes back with the snapshot, if one was taken."""
     fabric.kill("etcd")
@@ -122,12 +130,9 @@ def test_an_agent_ends_if_its_fabric_goes_as_it_registers(files: Fabric) -> None
 
 def test_a_copy_of_etcd_confirms_no_command_and_no_claim(fabric: Fabric) -> None:
     apply(fabric, service("game", 7777, 7778))
-    words = [word.replace(":703", ":704") for word in fabric.processes["etcd"].args]
-    take_snapshot(fabric)
-    fabric.spawn("copy", words, [f"--data-dir={fabric.folder}/snapshot"])
+    copy = start_copy(fabric)
     eventually(lambda: fabric.post("east-agent", CLAIM) == 200)
     eventually(lambda: fabric.post("west-agent", CLAIM.replace("7778", "7777")) == 200)
-    copy = fabric.etcd.replace(":703", ":704")
     fabric.edit("west-agent", fabric.etcd, copy)
     eventually(lambda: "ready to serve" in fabric.log("copy"))
     fabric.restart("west-agent")

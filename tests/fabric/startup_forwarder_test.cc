@@ -288,6 +288,44 @@ TEST_F(StartupForwarderTest, JoinsTheFragmentsThatOthersPassOn) {
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
+TEST_F(KnownIssueStartup, ScatteredFragmentsMeetThoughOneForwarderIsDead) {
+  constexpr uint32_t kDatagrams = 12;
+  be_alone();
+  std::map<uint32_t, StartupForwarder> others;
+  for (const uint32_t id : {2, 3}) {
+    NodeInfo self = fuzzing::node_info(id);
+    self.id = NodeId::kNone;
+    others.try_emplace(id, fabric_.settings, self, plug_, 1h, fabric_.now);
+    others.at(id).on_membership(fabric_.membership(), fabric_.now);
+  }
+  size_t read = read_;
+  const auto run_all_for = [&](Duration span) {
+    for (const Time end = fabric_.now + span; fabric_.now < end; run_for(1ms)) {
+      for (; read < fabric_.tapped.size(); ++read) {
+        const WiredFabric::Sent sent = fabric_.tapped[read];
+        const Bytes datagram = sent.bytes;
+        if (others.contains(sent.to)) others.at(sent.to).on_datagrams({&datagram, 1}, fabric_.now);
+      }
+      for (auto& [id, other] : others) other.tick(fabric_.now);
+    }
+  };
+  const auto count_joined = [&](uint32_t first_id) {
+    run_all_for(2s);
+    fabric_.to_servers.clear();
+    for (uint32_t id = first_id; id < first_id + kDatagrams; ++id) {
+      const std::vector<Owned> pieces = pieces_of_a_long_datagram(id);
+      const Bytes last = pieces.back();
+      from_player(pieces.front());
+      others.at(2).on_player_packets({&last, 1}, fabric_.now, fabric_.now);
+      run_all_for(200ms);
+    }
+    return fabric_.to_servers.size();
+  };
+  ASSERT_EQ(count_joined(100), kDatagrams);
+  others.erase(3);
+  expect_known_issue("are lost", [&] { EXPECT_EQ(count_joined(200), kDatagrams) << "some are lost"; });
+}
+
 // Neither message shows when a host last had the tuple.
 TEST_F(StartupForwarderTest, TunnelsByNoRouteThatItsHostHasNotJustGiven) {
   be_alone();

@@ -5,10 +5,11 @@ import subprocess
 from collections.abc import Iterator
 
 import pytest
-from echo_matches import Match, Player, claim, matches_lab
+from echo_matches import TOLD, Match, Player, claim, matches_lab
+from harms import EndedError
 from harness import ECHO_PORT, Lab, readable
-from one_host import SilenceError, firewall
-from strict_host import HOST, PORTS, TCP, shell
+from one_host import SilenceError, firewall, require_device_type
+from strict_host import HOST, PORTS, TCP, UDP, restart_agent, shell, wait_for_hosts
 
 
 class PassedError(Exception):
@@ -43,3 +44,45 @@ def test_known_issue_a_container_behind_a_gateway_is_missed_when_it_vanishes(lab
     match.crash()
     if not readable([player.socket], 2.5):
         raise SilenceError
+
+
+def on_macvlan(match: Match, number: int) -> str:
+    """A script that moves it there. Its IP and hardware addresses end in that number."""
+    return f"""ip link add link wire name inner address 02:42:ac:13:00:{number} type macvlan mode bridge
+        ip link set inner netns {match.server.pid}
+        nsenter -t {match.server.pid} -n sh -ec 'ip address add 172.19.0.{number}/24 dev inner
+            ip link set inner up; ip route replace default via 172.19.0.1'"""
+
+
+@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/known-issues.md")
+def test_known_issue_a_macvlan_container_that_is_replaced_passes_on_no_player(lab: Lab) -> None:
+    """It has several tries, since an agent that is stopped for too long ends the player."""
+    require_device_type("macvlan")
+    script = """ip link add wire up type veth peer name socket; ip link set socket up
+        ip link add link wire name shim up type macvlan mode bridge; ip address add 172.19.0.1/24 dev shim"""
+    shell(lab, script)
+    for number in (10, 12, 14):
+        first, following = Match(lab, number), Match(lab, number + 1)
+        shell(lab, on_macvlan(first, number))
+        first.targets = [f"172.19.0.{number}:{ECHO_PORT}"]
+        wait_for_hosts(lab, 1)
+        first.claim(7450 + number)
+        player = Player(lab, UDP, 7450 + number)
+        assert player.ask() == first.name
+        first.wait_until_known()
+        with lab.frozen(lab.backend(0, 0)):
+            shell(lab, f"nsenter -t {first.server.pid} -n ip link del inner; {on_macvlan(following, number)}")
+        if (answer := player.ask()) == following.name:
+            raise PassedError
+        assert answer == TOLD
+
+
+@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues.md")
+def test_known_issue_a_redirect_outlives_a_restart_though_untracked_packets_are_rejected(lab: Lab) -> None:
+    with firewall(lab, HOST, "input", f"tcp dport {ECHO_PORT} ct state untracked reject with tcp reset"):
+        player = Player(lab, TCP, PORTS["redirect"])
+        assert player.ask() == 0
+        for _ in range(3):
+            restart_agent(lab)
+            if player.ask() == TOLD:
+                raise EndedError

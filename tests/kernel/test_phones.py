@@ -1,5 +1,6 @@
 """Real QUIC clients keep their downloads through a change of address, a site's loss, and both at once."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -8,7 +9,10 @@ from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
+from harms import EndedError
 from harness import ECHO_PORT, HERE, PROGRAM, SMALLEST_TOPOLOGY, BgpLab, Lab, wait_until
+from one_host import one_host_lab
+from test_services import apply
 
 QUIC_PORT = 4433
 LOST_SITE = 2
@@ -139,3 +143,22 @@ def test_downloads_go_on(tmp_path: Path) -> None:
         assert f"counter packets {5 * PHONES} " in lab.run(
             "nat-router", "nft", "list", "table", "inet", "nat"
         )
+
+
+@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues/moving-phone-at-its-limit.toml")
+def test_known_issue_a_lone_phone_changes_its_port_more_often_than_its_limit(tmp_path: Path) -> None:
+    def is_served_at_a_new_port() -> bool:
+        with contextlib.suppress(ConnectionRefusedError), lab.connect(AF_INET, SOCK_DGRAM) as phone:
+            phone.send(datagram)
+            assert phone.recv(99) == datagram
+            return True
+        return False
+
+    with one_host_lab(tmp_path) as lab:
+        game = SERVICES.format(addresses=list(lab.vips.values()), QUIC_PORT=QUIC_PORT, ECHO_PORT=ECHO_PORT)
+        apply(lab, game + "limits.flows_per_address = 2")
+        datagram = b"\x40\x00" + bytes.fromhex(server_id(lab, 1))
+        for _ in range(2):
+            wait_until(is_served_at_a_new_port, "it moves within its limit")
+        if not is_served_at_a_new_port():
+            raise EndedError

@@ -22,9 +22,10 @@ from one_host import (
     kernel_packets,
     one_host_lab,
     restart_agent,
+    served_or_refused,
     shell,
 )
-from running_clock import Stopwatch, rest
+from running_clock import Stopwatch, rest, turns
 from source_checks import at_switch, no_anycast_source
 from test_services import apply, service
 
@@ -108,14 +109,40 @@ def test_a_player_in_a_hosts_blackhole_is_answered(lab: Lab) -> None:
         player.connect((lab.vips[AF_INET], ECHO_PORT))
 
 
-def test_a_ban_at_one_address_spares_the_players_of_another(lab: Lab) -> None:
+def demand_answers(lab: Lab, address: str, patience_s: float = 2) -> None:
+    """For newcomers from that address. They come for so long that no passing fault can refuse them all."""
+    for _ in turns(5, 0.1):
+        with served_or_refused(), player_at(lab, address) as player:
+            player.settimeout(patience_s)
+            exchange(player)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
+def test_known_issue_a_player_in_a_blackhole_is_answered_though_the_host_routes_by_marks(lab: Lab) -> None:
+    shell(lab, HOST, "ip route add default via 198.18.0.1 table 9; ip rule add fwmark 9 table 9")
+    shell(lab, HOST, "ip route add blackhole 203.0.113.128/25")
+    let_nodes_look()
+    demand_answers(lab, "203.0.113.130")
+
+
+def ban_at_first_address(lab: Lab, player: str) -> str:
+    """Returns the game's other address."""
     new = "192.0.2.99"
     shell(lab, "router", f"ip route replace {new} via {lab.info['forwarders'][0]['address']} metric 1")
     apply(lab, service("game", [*lab.vips.values(), new], ECHO_PORT))
-    shell(
-        lab, HOST, f"ip route add prohibit 198.18.0.1 table 9; ip rule add from {lab.vips[AF_INET]} table 9"
-    )
+    shell(lab, HOST, f"ip route add prohibit {player} table 9; ip rule add from {lab.vips[AF_INET]} table 9")
     let_nodes_look()
+    return new
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
+def test_known_issue_a_player_who_is_banned_at_one_address_is_answered(lab: Lab) -> None:
+    ban_at_first_address(lab, "203.0.113.130")
+    demand_answers(lab, "203.0.113.130")
+
+
+def test_a_ban_at_one_address_spares_the_players_of_another(lab: Lab) -> None:
+    new = ban_at_first_address(lab, "198.18.0.1")
     with lab.open(AF_INET, SOCK_DGRAM, place="router") as player:
         player.connect((new, ECHO_PORT))
         exchange(player)
@@ -184,6 +211,16 @@ def test_all_are_served_if_one_of_two_exits_is_behind_a_source_check(tmp_path: P
                 for number in range(100, 116):
                     with player_at(lab, f"203.0.113.{number}") as player:
                         exchange(player)
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/most-exits-filtered.toml")
+def test_known_issue_a_filtered_exit_is_left_though_only_one_site_is_sound(tmp_path: Path) -> None:
+    with (
+        one_host_lab(tmp_path, SMALLEST_TOPOLOGY + 'replies = "forwarder"') as lab,
+        at_switch(lab, ["forwarder 1 0", "forwarder 2 0"], no_anycast_source(lab)),
+    ):
+        rest(3)
+        demand_answers(lab, "203.0.113.100", patience_s=0.5)
 
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/narrow-ecmp-member.toml")
