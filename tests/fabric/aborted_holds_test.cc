@@ -1,4 +1,4 @@
-// The gate gives up a hold at once when it resets the connection itself.
+// The gate disowns a connection at once when it resets that itself.
 #include <gtest/gtest.h>
 
 #include "tests/fabric/wired_fabric.h"
@@ -6,9 +6,7 @@
 namespace ff {
 namespace {
 
-TEST(AbortedHolds, TheirClientsLastPacketsAreNoStrays) {
-  WiredFabric fabric;
-  const Flow flow = flow_from(1, Protocol::kTcp);
+void open_until_aborted(WiredFabric& fabric, const Flow& flow) {
   fabric.from_player(1, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
   fabric.run_for(100ms);
   fabric.answer_as_server(parse_packet(fabric.to_servers.at(0).bytes, Direction::kToServer), 70);
@@ -25,7 +23,27 @@ TEST(AbortedHolds, TheirClientsLastPacketsAreNoStrays) {
     fabric.run_for(200ms);
   }
   ASSERT_EQ(fabric.count(Counter::kResetUnanswered), 1U);
+}
+
+TEST(AbortedHolds, TheirClientsLastPacketsAreNoStraysAndDrawAnotherReset) {
+  WiredFabric fabric;
+  open_until_aborted(fabric, flow_from(1, Protocol::kTcp));
   EXPECT_EQ(fabric.count(Counter::kDropStray), 0U);
+  EXPECT_GE(fabric.count(Counter::kResetGone), 1U);
+}
+
+TEST(AbortedHolds, LeadALateCopyOfTheSynToNoOtherHostAndThenEnd) {
+  WiredFabric fabric;
+  const Flow flow = flow_from(1, Protocol::kTcp);
+  open_until_aborted(fabric, flow);
+  const uint32_t host = fabric.to_servers.front().host;
+  fabric.agent(host)->set_fault("it takes no new connections");
+  fabric.run_for(10s);
+  fabric.from_player(2, tcp_packet(flow, {.seq = 10, .flags = tcp::kSyn}));
+  fabric.run_for(1s);
+  for (const WiredFabric::Sent& sent : fabric.to_servers) EXPECT_EQ(sent.host, host);
+  fabric.run_for(150s);
+  EXPECT_EQ(fabric.holds(host), 0);
 }
 
 }  // namespace

@@ -241,14 +241,18 @@ void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
   if (hold->ended(to_seconds(node_.now()))) let_go_early(*hold);
 }
 
-void GateExpiry::let_go(Hold& hold) {
+void GateExpiry::erase(const Key& key, Hold& hold) {
   invariant(hold.id != HoldId::kNone, "a hold is released once");
-  const Key key = node_.hasher.key(hold.flow);
   lent_.take_back(hold);
   visit_at_.resize(table_.records().size());
   visit_at_[table_.record_of(hold)] = {};
   count_as_overdue(hold, false);
   table_.erase(key, hold);
+}
+
+void GateExpiry::let_go(Hold& hold) {
+  const Key key = node_.hasher.key(hold.flow);
+  erase(key, hold);
   homes_.release(key);
 }
 
@@ -257,9 +261,17 @@ void GateExpiry::let_go_early(Hold& hold) {
   let_go(hold);
 }
 
+// Rule 5: while a copy of the SYN may still come, a blank hold keeps the tuple at its server. It disowns the
+// client's other packets, so a client that has missed its RST gets another.
 void GateExpiry::abort(Hold& hold) {
   tcp_.ends.reset_server(*lent_.refreshed(&hold));
-  let_go_early(hold);
+  const Seconds last_copy_by = std::max(hold.attempt_until, kAfterLastSyn) - kAfterLastSyn + kAfterLastPacket;
+  if (to_seconds(node_.now()) >= last_copy_by) return let_go_early(hold);
+  const Hold ended = hold;
+  const Key key = node_.hasher.key(hold.flow);
+  closed_[static_cast<uint32_t>(hold.id)] = hold.id;
+  erase(key, hold);
+  table_.add(key, ended.backend, last_copy_by, ended.server_number);
 }
 
 // A UDP flow keeps its hold, or a client that goes on sending would reach another server.

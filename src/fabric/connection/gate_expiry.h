@@ -69,6 +69,7 @@ class GateExpiry {
   void tell_if_quiet(Hold& hold, Seconds now);
   void count_unsent_error(Hold& hold, Seconds now);
   bool may_be_given_away(const Flow& flow) const;
+  void erase(const Key& key, Hold& hold);
   void let_go(Hold& hold);
   void let_go_early(Hold& hold);
 
