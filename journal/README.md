@@ -40,6 +40,8 @@ Entries from before 0.5.0 use these names:
 - [The two usual designs, built and drilled beside ours](usual-designs.md) (0.1.0)
 - [The wait at connect](wait-at-connect.md) (0.1.0)
 - [A Fast Open request was read twice](fast-open-twice.md) (0.5.1)
+- [A reused port needed a third SYN beside a lagging site](reused-port-beside-a-lag.md) (0.5.1)
+- [A late SYN of an aborted connection reached a second server](syn-after-an-abort.md) (0.5.1)
 
 ## Choosing a server
 
@@ -51,6 +53,7 @@ Entries from before 0.5.0 use these names:
 - [A datagram names its server](server-ids.md) (0.5.0)
 - [A restart gave a failing backend new connections](spells-at-a-restart.md) (0.4.0)
 - [A backend of weight 0 kept a client with a fixed port for ever](weight-0-and-fixed-ports.md) (0.4.0)
+- [Nearest placement gave one address two hosts](first-choices.md) (0.5.1)
 
 ## Carrying connections through a site's loss
 
@@ -131,10 +134,14 @@ Entries from before 0.5.0 use these names:
 - [A client that ignored its errors reached a second server](closed-port-moved-its-clients.md) (0.5.1)
 - [A datagram came twice across a relay's restart](copies-across-a-relays-restart.md) (0.5.1)
 - [With threads, short datagrams overtook fragmented ones](fragments-and-threads.md) (0.5.1)
-- [A short reply overtakes a long one at an exit](long-replies-by-forwarder.md) (0.5.1)
+- [A short reply overtook a long one at an exit](long-replies-by-forwarder.md) (0.5.1)
 - [New datagrams overtook old ones after an agent's pause](order-after-a-pause.md) (0.5.1)
 - [A phone that moved while its agent restarted was told that its server was gone](phones-and-absent-agents.md) (0.5.1)
 - [A datagram ended with another player's bytes](stale-fragments.md) (0.5.1)
+- [One dark site shut out every new UDP player](shed-flows.md) (0.5.1)
+- [Long datagrams from a slow uplink were overtaken](fragments-from-slow-uplinks.md) (0.5.1)
+- [A UDP server's successor on the host got its players](successor-on-the-host.md) (0.5.1)
+- [A wildcard UDP server never learnt an IPv4 path's MTU](udp-path-mtu.md) (0.5.1)
 
 ## Splits and overlapping faults
 
@@ -159,6 +166,7 @@ Entries from before 0.5.0 use these names:
 - [A cut-off site that serves its own players](short-cuts.md) (0.5.0)
 - [Two faults at once](two-faults.md) (0.1.0)
 - [Two of six sites are cut off together](two-sites-cut-off.md) (0.5.0)
+- [Trying to keep a lone site's hosts running](fence-without-a-clock.md) (0.5.1)
 
 ## Who is alive, and by which path
 
@@ -185,6 +193,10 @@ Entries from before 0.5.0 use these names:
 - [Stalls that moved routes and multiplied work](short-stalls.md) (0.5.0)
 - [Starved nodes that were never heard](stuttering-monitors.md) (0.4.0)
 - [Tunnels that never arrived were used for ever](unheard-tunnels.md) (0.3.0)
+- [A growing queue made all sites seem dead](late-reports.md) (0.5.1)
+- [One slow monitor hid a death](one-slow-monitor.md) (0.5.1)
+- [A stalled agent's players were reset with its site's forwarders](stall-without-a-forwarder.md) (0.5.1)
+- [A host stayed with an exit that was seconds behind](lagging-exit.md) (0.5.1)
 
 ## Overload and floods
 
@@ -212,6 +224,12 @@ Entries from before 0.5.0 use these names:
 - [A full table made open connections late](late-beside-a-full-table.md) (0.5.1)
 - [In a flood, a lost site's players counted as strangers](lost-sites-networks.md) (0.5.1)
 - [A long UDP flood made a forwarder forget its players' networks](networks-forgotten-in-a-flood.md) (0.5.1)
+- [A flood filled the smallest site](flood-and-a-small-site.md) (0.5.1)
+- [A flood that sends each datagram twice fills the tables](forged-udp-flows.md) (0.5.1)
+- [An IPv6 flood passed for known IPv4 networks](ipv6-flood-passes-for-known.md) (0.5.1)
+- [Floods in pulses, and floods that pass the challenge](pulses-and-answered-challenges.md) (0.5.1)
+- [TCP stayed frozen after its agent had been starved](stale-queue.md) (0.5.1)
+- [The soak with one starved node at a time](starved-soak.md) (0.5.1)
 
 ## Restarts and recovery
 
@@ -257,6 +275,9 @@ Entries from before 0.5.0 use these names:
 - [A rolled-back move of `state_dir` was trusted](rolled-back-move.md) (0.5.1)
 - [Three slips in the agent's files](table-saved-out-of-turn.md) (0.5.1)
 - [Votes of ended connections stayed for over 25 minutes](votes-that-stayed.md) (0.5.1)
+- [A node's copies of etcd stayed old after a full disk](copies-after-a-full-disk.md) (0.5.1)
+- [A restored state_dir sent players to an earlier match](restored-server-files.md) (0.5.1)
+- [A restart lost a connection's mark](mark-lost-in-a-restart.md) (0.5.1)
 
 ## Handovers and upgrades
 
@@ -278,6 +299,9 @@ Entries from before 0.5.0 use these names:
 - [A successor with a mistyped uplink reset its host's players](successor-with-another-uplink.md) (0.5.1)
 - [Any local user could keep a node from handing over](taken-handover-socket.md) (0.5.1)
 - [A refusal just after a claim's 200 did not come again](refusal-after-a-claim-in-a-handover.md) (0.5.1)
+- [A frozen successor kept an agent from restarting](frozen-successor.md) (0.5.1)
+- [A handover on a full disk reset a container's players](handover-on-a-full-disk.md) (0.5.1)
+- [The upgrade ended a masquerading port's players](masqueraded-in-an-upgrade.md) (0.5.1)
 
 ## Membership and etcd
 
@@ -300,6 +324,9 @@ Entries from before 0.5.0 use these names:
 - [A member of etcd with a hung disk froze its nodes' membership](stalled-member.md) (0.4.0)
 - [A steward without etcd left its seats empty](steward-without-etcd.md) (0.4.0)
 - [With TLS, forwarders took in only 300 changes a second](tls-watch-lag.md) (0.3.0)
+- [A lost etcd ended every connection](etcd-rebuild.md) (0.5.1)
+- [A restored member of etcd confirmed commands and claims](lone-restored-member.md) (0.5.1)
+- [One site refused half of its players after one machine died](one-site-and-etcd.md) (0.5.1)
 
 ## Claims and Kubernetes
 
@@ -335,6 +362,14 @@ Entries from before 0.5.0 use these names:
 - [A restarted agent confirmed another host's port](stored-claim-vouched-for.md) (0.5.1)
 - [A host never got back the ports of lapsed claims](lapsed-ports-never-returned.md) (0.5.1)
 - [A restarted container's claim ended after its 200](repeated-claim.md) (0.5.1)
+- [The agent claimed a new port for a dead pod](claim-for-a-dead-pod.md) (0.5.1)
+- [A restarted container's claim was ended by its starting agent](claim-met-a-restart.md) (0.5.1)
+- [A deleted pod did not restart its crashed agent](crash-in-a-grace-period.md) (0.5.1)
+- [A damaged claims.json lost or changed claims in silence](damaged-claims.md) (0.5.1)
+- [Renewals used up a port's targets](renewals-used-up-targets.md) (0.5.1)
+- [A fixed-port client's second match was not recorded](fixed-ports-second-match.md) (0.5.1)
+- [A killed container's datagrams waited for the next one](queued-for-the-next-container.md) (0.5.1)
+- [A server that was replaced as its agent stopped passed on its players](replaced-as-the-agent-stops.md) (0.5.1)
 
 ## The kernel path and routers
 
@@ -391,6 +426,18 @@ Entries from before 0.5.0 use these names:
 - [A container that vanished at its agent's restart hung its players](vanished-during-a-restart.md) (0.5.1)
 - [A renumbered container's UDP players hung for 30 s](renumbered-container.md) (0.5.1)
 - [A vanished container's listener ignored its reset](stale-reset-of-a-vanished-server.md) (0.5.1)
+- [A player inside a host's blackhole route heard nothing](blackholed-players.md) (0.5.1)
+- [A container's fragments were lost on a narrower host](container-wider-than-host.md) (0.5.1)
+- [A firewall's reload ended a published port's UDP flows](firewall-reload-ended-flows.md) (0.5.1)
+- [Other programs' hooks, filters and qdiscs on a game host](first-at-every-hook.md) (0.5.1)
+- [A later filter's class replaced the agent's note on a packet](later-ingress-filter.md) (0.5.1)
+- [The first players behind a new source check were refused late](new-source-check.md) (0.5.1)
+- [One filtered address closed a host to all games](one-filtered-address.md) (0.5.1)
+- [A readdressed container's players hung for 30 s](readdressed-container-hung.md) (0.5.1)
+- [A host stayed with an exit that got no replies out](some-exits-filtered.md) (0.5.1)
+- [NAT that spreads a port ended its quiet UDP flows](spread-port-forgets.md) (0.5.1)
+- [Two containers behind one gateway passed for one](two-servers-behind-a-gateway.md) (0.5.1)
+- [A redirected connection hung behind a firewall that drops untracked packets](untracked-redirect.md) (0.5.1)
 
 ## Operating a fabric
 
@@ -432,8 +479,14 @@ Entries from before 0.5.0 use these names:
 - [`site retire` erased the drains and weights of the site's hosts](site-retire-drains.md) (0.5.1)
 - [A closed game's backend took a live game's players](stale-backend.md) (0.5.1)
 - [`status` said yes once a service's last host had died](status-without-backend.md) (0.5.1)
-- [A UDP client that knocks before the claim stays refused](early-udp-client.md) (0.5.1)
+- [A UDP client that knocks before the claim stayed refused](early-udp-client.md) (0.5.1)
 - [A new hardware address ended a live container](new-hardware-address.md) (0.5.1)
+- [A drain ended while a moved port still had players](drain-misses-a-moved-port.md) (0.5.1)
+- [An agent's restart began a drain's five minutes again](drain-through-a-restart.md) (0.5.1)
+- [A UDP flow followed another service's target](flow-followed-another-service.md) (0.5.1)
+- [`why` missed a starting forwarder's refusals](refusals-before-registration.md) (0.5.1)
+- [A renamed service's old flows ended at a handover, or moved to the new game](superseded-backends.md) (0.5.1)
+- [What `status` and the guards did not see](unseen-by-status.md) (0.5.1)
 
 ## Security
 
@@ -451,6 +504,10 @@ Entries from before 0.5.0 use these names:
 - [A rename lifted a service's blocks](renamed-blocks.md) (0.5.1)
 - [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
 - [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
+- [A new firewall rule does not stop a container's open TCP connection](ban-misses-open-tcp.md) (0.5.1)
+- [One claim token could end every match](owners-token.md) (0.5.1)
+- [Forged SYNs drew a minute of probes](probes-of-forged-syns.md) (0.5.1)
+- [A replay of a startup forwarder's datagram doubles nothing](replayed-passed-packets.md) (0.5.1)
 
 ## Speed and memory
 
@@ -514,6 +571,9 @@ Entries from before 0.5.0 use these names:
 - [Faults that were seen, and what came of them](untraced-runs.md) (0.4.0)
 - [Drills that were void on a virtual machine](void-drills.md) (0.1.0)
 - [The drill passed runs that broke a promise](waits-behind-a-cut.md) (0.3.0)
+- [The drill took the product's word for an overload](busy-was-its-own-excuse.md) (0.5.1)
+- [The lab damaged replies through another site's exit](lab-replies-checksum.md) (0.5.1)
+- [Two drills' reports differed from their histories](reports-against-histories.md) (0.5.1)
 
 ## Tests, reviews and the build
 
@@ -536,3 +596,4 @@ Entries from before 0.5.0 use these names:
 - [Reading the code against the standards](standards-reading.md) (0.1.0)
 - [The test of tunnels failed by chance](tunnel-test-route.md) (0.4.0)
 - [The tests that 0.5.1 changed](review-of-0.5.1-tests.md) (0.5.1)
+- [The real-time tests get a strict form](strict-tests.md) (0.5.1)
