@@ -18,3 +18,17 @@ The engine is 6% slower, of which the unchanged authentication suggests that hal
 
 The fixes were timed together, and not one by one. Not timed: the opening of connections, which now hashes each record of the ledger, and
 ports that lead to containers.
+
+## With the later fixes
+
+The same for 47d4e193, on a machine with busier neighbours. It adds the agent's tcx programs, the check of a UDP server's socket, and the dropping of stale packets.
+
+| Median (range) | 0.5.0 | With the fixes |
+|---|---|---|
+| A packet in the engine, ns | 135 (117 to 158) | 118 (104 to 127) |
+| A round trip on the kernel path, µs | 151 (141 to 245) | 153 (152 to 178) |
+| CPU for that round trip, µs | 106.2 (105.0 to 110.7) | 110.2 (104.2 to 112.2) |
+| Echoes a second on the kernel path, thousands | 177 (176 to 216) | 191 (167 to 214) |
+| Echoes a second in user space, thousands | 34.8 (33.9 to 42.1) | 36.6 (29.3 to 41.4) |
+
+All ranges overlap, so these runs show no cost, and would miss one of a tenth. Containers and exits were not timed.
