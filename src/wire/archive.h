@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 7;
+constexpr uint32_t kHandoverVersion = 8;
 
 class Archive {
  public:
