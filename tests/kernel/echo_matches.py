@@ -79,9 +79,13 @@ def stations_file(lab: Lab) -> Path:
 
 
 def hand_over(lab: Lab) -> None:
-    before = lab.handovers()
+    """Returns once the successor has the admin port too, which it gets only at its predecessor's end."""
+    config = lab.backend(0, 0)["config"]
+    before, old = lab.handovers(), set(processes_that_mention(config))
     lab.do("agent_upgrade", site=0, backend=0)
     wait_until(lambda: lab.handovers() > before, "the handover")
+    wait_until(lambda: old.isdisjoint(processes_that_mention(config)), "the predecessor has ended")
+    lab.wait_for_agent(0, 0)
 
 
 def empty_kernel_notes(lab: Lab) -> None:
