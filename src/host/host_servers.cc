@@ -395,7 +395,9 @@ void HostServers::on_displaced(Hold& hold, const bpf::FlowNews& news) {
     const bool is_still_published = news.target.server != flow.service;
     if (own.origin == Origin::kLearnt && !own.hides_player() && is_still_published && tracked_.is_able())
       return void(displaced_.try_emplace(hold.id, Loss{flow, own.is_local ? Time{} : clock_now()}));
-    tracked_.forget(flow);  // The rule may come back.
+    // The rule may come back. An entry from before it went is the only record of a masqueraded port.
+    const std::optional<TrackedFlow> tracked = is_still_published ? std::nullopt : tracked_.find(flow);
+    if (!tracked || !tracked->is_masqueraded()) tracked_.forget(flow);
     if (!length || (*length < kFirewallReloadsWithin && !is_still_published)) return;
     unreached_.push_back(flow);
     hold.count_error(to_seconds(clock_now()));

@@ -1,5 +1,6 @@
 #include "host/own_listeners.h"
 
+#include "io/clock.h"
 #include "table/shared_slots.h"
 
 namespace ff {
@@ -34,7 +35,7 @@ void OwnListeners::end_batch() {
 void OwnListeners::meet_group(const Endpoint& server, const UdpListener& listener) {
   constexpr size_t kLargestGroup = 1024;
   absl::flat_hash_set<uint32_t>& group = groups_[server];
-  if (group.contains(listener.cookie)) return;
+  if (group.contains(listener.cookie) || !group_lists_.take(clock_now())) return;
   const std::vector<UdpListener> all = listeners_.all_at(server.port);
   if (group.size() > kLargestGroup ||
       std::ranges::none_of(all, [&](const UdpListener& one) { return group.contains(one.cookie); }))

@@ -9,6 +9,7 @@
 #include "fabric/tables/hold.h"
 #include "io/udp_listeners.h"
 #include "kernel/host_maps.h"
+#include "table/pacing.h"
 
 namespace ff {
 
@@ -40,6 +41,8 @@ class OwnListeners {
   absl::flat_hash_map<Endpoint, Found> found_;
   absl::flat_hash_map<uint16_t, std::vector<UdpListener>> at_ports_;
   absl::flat_hash_map<Endpoint, absl::flat_hash_set<uint32_t>> groups_;
+  TokenBucket group_lists_{20,
+                           20};  // Each takes milliseconds. A group that gets none is met at its next flow.
 };
 
 }  // namespace ff

@@ -51,9 +51,10 @@ TEST(ForgedFlows, DrawNoMoreThanTheirSynsAtAHostsDeath) {
   EXPECT_LE(flood.packets_after_a_death(70s), ForgedSyns::kSyns);
 }
 
-TEST(ForgedFlows, TakeNoProbeFromClientsWhoseHandshakesEndedLate) {
+void expect_probes_after_late_handshakes(bool hands_over) {
   ForgedSyns flood;
   flood.fabric.run_for(10s);
+  if (hands_over) flood.fabric.hand_over(6);
   std::set<uint16_t> unprobed;
   for (uint16_t port = 1; port <= ForgedSyns::kSyns; port += 10) {
     const Flow flow = ForgedSyns::flow_of(port);
@@ -66,6 +67,14 @@ TEST(ForgedFlows, TakeNoProbeFromClientsWhoseHandshakesEndedLate) {
   for (const Owned& sent : flood.fabric.to_players)
     unprobed.erase(parse_packet(sent, Direction::kToClient).flow.client.port);
   EXPECT_EQ(unprobed.size(), 0U);
+}
+
+TEST(ForgedFlows, TakeNoProbeFromClientsWhoseHandshakesEndedLate) {
+  expect_probes_after_late_handshakes(false);
+}
+
+TEST(ForgedFlows, NorFromThoseWhoseHandshakesEndedAtTheNextAgent) {
+  expect_probes_after_late_handshakes(true);
 }
 
 TEST(KnownIssueForgedFlows, OfAHostsLastSecondsDrawNoMoreThanTheirSyns) {

@@ -55,6 +55,7 @@ void GateDelivery::take(Peer& from, HoldId route, const ComingPackets::Coming& c
   if (hold->is_confirmed_by(packet)) {
     node_.transport.send(from, msg::Confirmed{packet.flow});
     homes_.announce_resident(*hold);
+    expiry_.on_confirmed(*hold);
   }
   tcp_.deaf_servers.on_client_packet(*hold, packet);
   tcp_.receipts.on_client_packet(*hold, packet);

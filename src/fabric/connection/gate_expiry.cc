@@ -195,6 +195,12 @@ void GateExpiry::keep_through_block(Hold& hold) const {
   hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
 }
 
+// The homes may have been told by an earlier agent.
+void GateExpiry::on_confirmed(const Hold& hold) {
+  if (hold.flow.is_tcp() && to_seconds(node_.now()) >= hold.last_syn_at() + kHandshakeTakes)
+    homes_.announce_half_open(hold, false);
+}
+
 void GateExpiry::tell_if_half_open(const Hold& hold, Seconds now) {
   const bool is_so = hold.unconfirmed() && hold.connecting() && now >= hold.last_syn_at() + kHandshakeTakes;
   const size_t record = table_.record_of(hold);

@@ -23,6 +23,7 @@ class GateExpiry {
   }
   // The host has sent this flow's client an error. `hold` may be null.
   void on_closed_port(const Flow& flow, Hold* hold);
+  void on_confirmed(const Hold& hold);
   // Resets a TCP connection whose server the host can no longer reach.
   void end_vanished(const Flow& flow);
   // Ends the connections whose packets the host drops. Silence proves nothing unless it is in order.
