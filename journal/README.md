@@ -438,6 +438,7 @@ Entries from before 0.5.0 use these names:
 - [NAT that spreads a port ended its quiet UDP flows](spread-port-forgets.md) (0.5.1)
 - [Two containers behind one gateway passed for one](two-servers-behind-a-gateway.md) (0.5.1)
 - [A redirected connection hung behind a firewall that drops untracked packets](untracked-redirect.md) (0.5.1)
+- [A client that came as its container returned was reset](client-of-a-returning-container.md) (0.5.1)
 - [A container that was replaced just after a restart passed on its players](targets-waited-for-the-hooks.md) (0.5.1)
 - [Three fixes that harmed other players](last-repairs-of-hosts.md) (0.5.1)
 - [A restarted agent took its own copy of a route for a way out](own-copy-of-a-route.md) (0.5.1)

@@ -475,7 +475,8 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
   absl::erase_if(losses_, [&](const auto& one) {
     const auto& [flow, due] = one.second;
     if (now < due) return false;
-    if (const Hold* hold = find_hold(flow); hold != nullptr && hold->id == one.first) lost.push_back(flow);
+    const Hold* hold = find_hold(flow);
+    if (hold != nullptr && hold->id == one.first && (due == Time{} || !is_there(*hold))) lost.push_back(flow);
     return true;
   });
   return lost;
@@ -598,8 +599,14 @@ void HostServers::on_moved(Hold& hold) {
 // A silent server may come back, so its UDP flows wait. A reset may make a client discard its server's last
 // words.
 void HostServers::note_absence(const Hold& hold) {
-  notes_.forget(hold.flow);
   const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  // One that has answered a SYN since its verdict is about to answer the watch too.
+  if (hold.flow.is_tcp() && hold.open() && record != nullptr && !record->is_gone) {
+    const auto silence = silent_.find(record->target.server.address);
+    if (silence != silent_.end() && Time{hold.last_syn_at()} > silence->second)
+      return void(losses_.try_emplace(hold.id, Loss{hold.flow, clock_now() + kOutageAllowed}));
+  }
+  notes_.forget(hold.flow);
   if (!hold.flow.is_tcp() && record != nullptr && !record->is_gone) return;
   // Its entry would make NAT change the port of this client's flow to the address's next container.
   if (record != nullptr && record->target.origin == Origin::kLearnt) tracked_.forget(hold.flow);

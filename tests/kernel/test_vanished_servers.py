@@ -131,6 +131,22 @@ def test_they_are_told_in_time_beside_another_container(lab: Lab) -> None:
         shell(lab, "ip link delete next")
 
 
+def test_a_tcp_client_that_comes_as_its_container_returns_is_served(lab: Lab) -> None:
+    shell(lab, "ip link add next master docker0 up type veth peer name other; ip link set other up")
+    try:
+        for _ in range(3):
+            wait_for_container(lab)
+            let_nodes_look()
+            with open_players(lab) as players:
+                assert_go_on(players)
+                with link_away(lab, is_noticed=False):
+                    assert count_told(players, 6) == len(players)
+            with lab.connect(V4, port=PORTS["container"]) as tcp:
+                read_greeting(tcp)
+    finally:
+        shell(lab, "ip link delete next")
+
+
 def test_a_tcp_client_that_only_listens_is_reset_in_time(lab: Lab) -> None:
     wait_for_container(lab)
     with lab.connect(V4, port=PORTS["container"]) as v4, lab.connect(V6, port=PORTS["container"]) as v6:
