@@ -64,6 +64,11 @@ json read_checked(const std::filesystem::path& path) {
   return book;
 }
 
+std::string with_checksum(const json& book) {
+  std::string text = book.dump();
+  return text.insert(1, fmt::format(R"("checksum":{},)", hash_of_text(text)));
+}
+
 json read_either(const std::filesystem::path& path, const std::filesystem::path& spare) {
   try {
     return read_checked(path);
@@ -141,6 +146,8 @@ HeldClaims ClaimFile::load() {
       claim->second.ends = HeldClaim::Clock::now();
       claim->second.is_dormant = true;
     }
+    // Version 0.5.0 kept none.
+    if (!doubted && !exists(spare_path_, ignored)) std::ofstream(spare_path_) << with_checksum(stored);
   });
   return claims;
 }
@@ -158,8 +165,7 @@ void ClaimFile::save(const HeldClaims& claims) const {
                     claim.server});
     if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
   }
-  std::string text = json{{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}}.dump();
-  text.insert(1, fmt::format(R"("checksum":{},)", hash_of_text(text)));
+  const std::string text = with_checksum({{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}});
   replace_file(path_, text);
   replace_memory_copy(path_, text);
   // It needs no sync, since a reboot ends the claims. One that is cut short fails its check.

@@ -112,6 +112,18 @@ def test_a_damaged_book_loses_and_changes_no_claim(fabric: Fabric) -> None:
         assert fabric.get(EAST, "/claims") == before
 
 
+def test_nor_does_one_that_an_earlier_release_wrote_with_no_spare(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=0") == 200
+    fabric.kill(EAST)
+    older = json.loads(book(fabric).read_text())
+    book(fabric).write_text(json.dumps({"host": older["host"], "claims": [older["claims"][0][:12]]}))
+    for lost in ("claims.spare.json", "claims.json"):
+        book(fabric).with_name(lost).unlink()
+        start_again(fabric)
+        assert fabric.post(EAST, "/claim?ports=7777&owner=b") == 409
+        fabric.kill(EAST)
+
+
 def test_an_etcd_that_has_lost_its_history_ends_no_claim(fabric: Fabric) -> None:
     assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=0") == 200
     fabric.kill("etcd")

@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import signal
+import socket
 import subprocess
 import time
 from base64 import b64encode
@@ -244,6 +245,17 @@ def test_a_claim_picks_its_backend_throughout_a_handover(fabric: Fabric) -> None
                 with contextlib.suppress(BlockingIOError):
                     backends[fabric.servers["east"].recv(2000)[3]] += 1
     assert set(backends) == {1}
+
+
+@pytest.mark.parametrize("verb", ["claim", "release"])
+def test_a_command_that_is_cut_off_as_in_a_handover_asks_the_next_agent(fabric: Fabric, verb: str) -> None:
+    on(fabric, EAST, "claim", 7777)
+    fabric.kill(EAST)
+    with socket.create_server(endpoint(fabric.config(EAST)["node"]["admin"])) as leaving:
+        command = subprocess.Popen([PROGRAM, verb, "7777", "--config", fabric.file(EAST)])
+        leaving.accept()[0].close()
+    fabric.spawn(EAST, [PROGRAM, "agent", "--config", fabric.file(EAST)])
+    assert command.wait() == 0
 
 
 def test_claims_leave_a_member_that_was_slow_and_has_gone_dark(files: Fabric) -> None:
