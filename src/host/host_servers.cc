@@ -118,6 +118,11 @@ void HostServers::name(const NamedTargets& named) {
   for (const auto& [port, claim] : named_.of_claims) {
     const auto earlier = before.of_claims.find(port);
     if (earlier != before.of_claims.end() && earlier->second == claim) continue;
+    for (const IpAddress& address : anycast_) {
+      const auto known = claimants_sockets_.find(bpf::PortKey{{address, port.port}});
+      if (known != claimants_sockets_.end() && known->second.claim == claim.server)
+        note_changed({&known->first, 1});
+    }
     for (const Endpoint& target : claim.targets) {
       if (silent_.contains(target.address)) vouched_.try_emplace(target.address, claim.targeted_at);
       watch_.expect(target.address);
@@ -345,8 +350,37 @@ void HostServers::check_listener(Hold& hold) {
       return hold.lose_server();
     }
   }
+  if (listener && listener->cookie == udp.socket) note_claimants_socket(hold);
   // Until then its datagrams keep coming to the agent.
   if (udp.socket != UdpHold::kNoSocketYet) udp.sockets_met = sockets_met;
+}
+
+// A socket that hears a claim's player is the claimant's. A claim alone does not show that, since a successor
+// may claim the port before it listens.
+void HostServers::note_claimants_socket(const Hold& hold) {
+  const ServerRecord* own = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  if (own == nullptr || own->claim == 0 || own->target.origin == Origin::kClaim) return;
+  const ClaimantsSocket socket{own->claim, hold.udp.socket};
+  if (std::exchange(claimants_sockets_[own->port], socket) != socket) note_changed({&own->port, 1});
+}
+
+// So are its players who have come before the claim, or while that had lapsed.
+void HostServers::give_to_claimant(const Hold& hold, FindHold find_hold) {
+  const bpf::PortKey port = bpf::port_of(hold.flow);
+  const ServerRecord* own = records_.find(port, hold.server_number);
+  if (own != nullptr ? own->claim != 0 : hold.server_number != kServerAsAsked) return;
+  const ClaimedTarget* claim = claim_on(port);
+  const auto has_heard_claims_player = [&](const IpAddress& address) {
+    const auto found = claimants_sockets_.find(bpf::PortKey{{address, port.end.port}});
+    return found != claimants_sockets_.end() &&
+           found->second == ClaimantsSocket{claim->server, hold.udp.socket};
+  };
+  if (claim == nullptr || std::ranges::none_of(anycast_, has_heard_claims_player)) return;
+  ServerRecord record = own != nullptr ? *own : ServerRecord{port};
+  record.claim = claim->server;
+  Hold* same = find_hold(hold.flow);
+  if (const std::optional<ServerNumber> number = number_of(record); number && same == &hold)
+    same->name_server(*number);
 }
 
 // A client that nobody has heard is still a newcomer. Any other can only be tied to its port's claim.
@@ -567,9 +601,10 @@ void HostServers::note_changed(std::span<const bpf::PortKey> ports) {
 void HostServers::visit_changed(std::span<const Hold> holds, FindHold find_hold) {
   absl::flat_hash_map<bpf::PortKey, std::bitset<kServerNumbers>> used;
   for (const Hold& hold : holds) {
-    if (hold.id == HoldId::kNone || hold.server_number == kServerAsAsked ||
-        !changed_ports_[hold.flow.service.port] || hold.has_lost_server())
+    if (hold.id == HoldId::kNone || !changed_ports_[hold.flow.service.port] || hold.has_lost_server())
       continue;
+    if (!hold.flow.is_tcp() && !claimants_sockets_.empty()) give_to_claimant(hold, find_hold);
+    if (hold.server_number == kServerAsAsked) continue;
     if (!is_there(hold)) note_absence(hold);
     if (Hold* moved = moved_ports_.contains(bpf::port_of(hold.flow)) ? find_hold(hold.flow) : nullptr)
       on_moved(*moved);

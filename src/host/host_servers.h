@@ -69,6 +69,13 @@ class HostServers {
     Time due;
   };
 
+  struct ClaimantsSocket {
+    bool operator==(const ClaimantsSocket&) const = default;
+
+    uint64_t claim = 0;
+    uint32_t cookie = 0;
+  };
+
   void load();
   const ClaimedTarget* claim_on(const bpf::PortKey& port) const;
   std::optional<ServiceId> service_of(const bpf::PortKey& port) const;
@@ -83,6 +90,8 @@ class HostServers {
   bool has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const;
   bool is_own(const IpAddress& address) const;
   void check_listener(Hold& hold);
+  void note_claimants_socket(const Hold& hold);
+  void give_to_claimant(const Hold& hold, FindHold find_hold);
   void choose_again(Hold& hold);
   bool may_be_restart(const Hold& hold, const UdpListener& listener) const;
   FlowNotes::Led way_of(const Hold& hold, const bpf::Target& target) const;
@@ -126,6 +135,7 @@ class HostServers {
   // When each container was last seen that has gone, until its claims have ended too.
   absl::flat_hash_map<IpAddress, std::chrono::steady_clock::time_point> ended_;
   TargetWatch::Addresses went_unseen_;  // Before this process began to watch.
+  absl::flat_hash_map<bpf::PortKey, ClaimantsSocket> claimants_sockets_;  // Each port's last.
   std::bitset<UINT16_MAX + 1> changed_ports_;
   absl::flat_hash_set<bpf::PortKey> moved_ports_;  // Some of their flows have a new target.
   bool has_changes_ = false;

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import pytest
 from echo_matches import TOLD, Match, Player, answers, claim, hand_over, is_claimed, matches_lab
 from harms import EndedError
-from harness import PROGRAM, Lab, readable, wait_until
+from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
 from one_host import SilenceError
 from strict_host import HOST, UDP, V4, V6, agent_status, nat_rules, restart_agent, shell
 
@@ -91,6 +91,39 @@ def test_a_server_that_claims_late_and_opens_another_socket_keeps_its_players(la
         play(first, players)
         with listen(lab, 7464) as newest:
             play(newest, players)
+
+
+def test_a_server_that_has_had_its_claims_players_keeps_its_earlier_ones_through_a_restart(lab: Lab) -> None:
+    with listen(lab, 7483) as first:
+        early = join(lab, first)
+        claim(lab, 7483, [], "--owner=late")
+        play(first, [Player(lab, UDP, 7483)])
+        hand_over(lab)
+    with listen(lab, 7483) as restarted:
+        play(restarted, early)
+
+
+def test_so_it_does_those_who_came_while_its_claim_had_lapsed(lab: Lab) -> None:
+    with listen(lab, 7484) as first:
+        claim(lab, 7484, [], "--owner=lapsing")
+        play(first, [Player(lab, UDP, 7484)])
+        claim(lab, 7484, [], "--owner=lapsing", ttl_s=1)
+        wait_until(lambda: not is_claimed(lab, 7484), "the claim lapses")
+        players = join(lab, first)
+        claim(lab, 7484, [], "--owner=lapsing")
+        let_nodes_look()
+    with listen(lab, 7484) as restarted:
+        play(restarted, players)
+
+
+def test_a_successor_that_claims_before_the_last_server_has_closed_gets_none_of_its_players(lab: Lab) -> None:
+    with listen(lab, 7485) as first:
+        players = join(lab, first)
+        claim(lab, 7485, [], "--owner=next")
+        play(first, players)
+    with listen(lab, 7485) as successor:
+        join(lab, successor)
+        assert_told(players, successor)
 
 
 def test_a_server_keeps_them_though_a_worker_ends_or_its_claim_names_another_users_target(lab: Lab) -> None:
