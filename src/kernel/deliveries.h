@@ -83,6 +83,22 @@ namespace ff::bpf {
          (packet.is_error || (packet.flags & tcp::kRst) != 0);
 }
 
+// The firewall rejects a redirected flow's packet that we have mapped, though its server's socket
+// is there. The agent gives the flow back to NAT, and the firewall's answer to the next packet counts.
+[[gnu::noinline]] static inline bool rejects_untracked(__sk_buff* skb, Hand& hand) {
+  const SkbHeaders& packet = hand.packet;
+  if (!packet.is_error && ((packet.flags & tcp::kRst) == 0 || skb->sk != nullptr)) return false;
+  const WatchedPacket* in_hand = watched.find(0);
+  if (!hand.has_ends || in_hand == nullptr || in_hand->buffer == 0 || in_hand->kind != Watch::kTurned ||
+      in_hand->flow.client != packet.destination)
+    return false;
+  const FlowTarget* known = find_flow_target(in_hand->flow);
+  if (known == nullptr || !known->is_mapped || !known->target.is_redirect()) return false;
+  hand.flow = in_hand->flow;
+  const int found = socket_state(skb, hand, packet.source);
+  return found != kNoSocket && found != BPF_TCP_LISTEN;
+}
+
 inline IpAddress address_of(const bpf_sk_lookup& lookup, const uint32_t& v4, const uint32_t (&v6)[4]) {
   constexpr uint32_t kInet = 2;
   const auto once = [](const uint32_t& word) { return *static_cast<const volatile uint32_t*>(&word); };
@@ -98,6 +114,19 @@ inline bool is_misled(const FlowKey& flow, const Endpoint& client, const Endpoin
   if (server == known->target.server ? client == flow.client : is_first) return false;
   known->is_mapped = true;
   return true;
+}
+
+// For a packet that is not in hand, as when it comes from a shaper that the agent has yet to notice.
+inline void guess_question(const FlowKey& peer, const Endpoint& server) {
+  note_question(peer, server, false);
+  if (Question* question = questions.find(peer))
+    question->is_guessed = peer.is_tcp == 0 && is_anycast(server.address);
+}
+
+// The agent decides when a UDP client is told, since the port's rule may come back.
+inline int drop_displaced(WatchedPacket& packet) {
+  if (packet.flow.is_tcp == 0) packet.kind = Watch::kMisled;
+  return SK_DROP;
 }
 
 // Returns the verdict on the socket lookup.
@@ -121,7 +150,7 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
   if (!is_in_hand) {
     // An ICMP error is looked up like the datagram that it quotes, so this overrules no note.
     if ((!is_tcp || is_known_server(hand->peer)) && find_question(hand->peer) == nullptr)
-      note_question(hand->peer, target.server, false);
+      guess_question(hand->peer, target.server);
     return SK_PASS;
   }
   if (packet->kind == Watch::kTurned || packet->kind == Watch::kTurnedSyn) return SK_PASS;
@@ -131,7 +160,7 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
     return SK_DROP;
   }
   if (!is_first) return SK_PASS;
-  if (packet->kind != Watch::kDirect && is_displaced(flow, target, 0)) return SK_DROP;
+  if (packet->kind != Watch::kDirect && is_displaced(flow, target, 0)) return drop_displaced(*packet);
   const bool is_translated = target.server != flow.end;
   Noted noted = Noted::kNew;
   hand->peer.client = flow.client;

@@ -69,7 +69,8 @@ inline bool is_local_datagram(const Hand& hand) {
   if (const bpf_sock* socket = socket_of(skb); is_datagram && socket != nullptr)
     hand.peer.end.port = socket->src_port;
   Question* question = find_question(hand.peer);
-  if (hand.peer.end.port != packet.source.port && (question == nullptr || question->asks_several))
+  if (hand.peer.end.port != packet.source.port &&
+      (question == nullptr || question->asks_several || question->is_guessed != 0))
     return nullptr;
   if (question == nullptr) {
     const bool may_be_by_rule = is_datagram && is_anycast(packet.source.address) && !is_bound(socket_of(skb));

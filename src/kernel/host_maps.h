@@ -137,7 +137,9 @@ struct Question {
   bool is_marked_if_tracked = false;  // No untracked copy has had a mark.
   bool is_untroubled = false;         // No note of a drop or of a closed port stands against its flow.
   bool is_players = false;            // It has come through the fabric, to a local server.
-  uint32_t was_answered = 0;          // By a local server, at any time.
+  uint16_t was_answered = 0;          // By a local server, at any time.
+  uint16_t is_guessed =
+      0;  // Its datagram was seen only after the host's NAT, so it may have asked another port.
 };
 
 constexpr uint32_t kNoSocketsNumber = 1;

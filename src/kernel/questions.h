@@ -45,7 +45,7 @@ enum class Noted : uint8_t { kAgain, kNew, kTaken };
     if (question == nullptr) return Noted::kNew;
     question->is_new = true;
     noted = Noted::kNew;
-  } else if (question->asked != asked) {
+  } else if (question->asked != asked && !(question->is_guessed != 0 && is_translated)) {
     if (question->is_open) return Noted::kTaken;
     const bool owes = question->is_unanswered && now_ms - question->asked_at_ms <= kAnsweredWithinMs;
     question->owed = question->asked;
@@ -58,6 +58,7 @@ enum class Noted : uint8_t { kAgain, kNew, kTaken };
   question->used_at_s = seconds_now();
   question->is_unanswered = true;
   question->is_translated = is_translated;
+  question->is_guessed = 0;
   return noted;
 }
 

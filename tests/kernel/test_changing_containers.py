@@ -133,6 +133,47 @@ def test_a_udp_flow_goes_on_when_its_ports_rule_is_back(lab: Lab) -> None:
         wait_until(lambda: player.ask() == 0, "it is served again", patience_s=10)
 
 
+def test_a_short_reload_gives_it_no_error(lab: Lab) -> None:
+    rule = f"udp dport 7432 dnat ip to 172.17.0.2:{ECHO_PORT}"
+    with nat_rules(lab, rule):
+        player = Player(lab, UDP, 7432)
+        assert answers([player] * 2) == {0}
+        let_nodes_look()
+        player.take_unread()
+    flush_conntrack(lab)
+    player.socket.send(b"lost")
+    assert not readable([player.socket], 0.2)
+    with nat_rules(lab, rule):
+        let_nodes_look()
+        assert player.ask() == 0
+
+
+def test_a_reload_leaves_a_masqueraded_player_its_port(lab: Lab) -> None:
+    """NAT stands still while the host has no rules, but keeps its entries."""
+    rules = """table inet hiding {
+        chain in { type nat hook prerouting priority dstnat; udp dport 7433 dnat ip to 172.17.0.2; }
+        chain out { type nat hook postrouting priority srcnat; udp dport 7433 masquerade fully-random; }; }"""
+    shell(lab, f"nft '{rules}'")
+    ruleset = shell(lab, "nft list table inet docker; nft list table inet host") + rules
+    with lab.open(V4, UDP, place="container 0 0") as server:
+        server.bind(("", 7433))
+        player = Player(lab, UDP, 7433)
+
+        def source_at_server() -> object:
+            player.socket.send(b"move")
+            data, source = server.recvfrom(10)
+            server.sendto(data, source)
+            assert player.socket.recv(10) == b"move"
+            return source
+
+        before = {source_at_server() for _ in range(3)}
+        shell(lab, "nft flush ruleset")
+        player.socket.send(b"lost")
+        let_nodes_look()
+        shell(lab, f"nft '{ruleset}'")
+        assert {source_at_server()} == before
+
+
 def test_a_claim_of_a_silent_address_does_not_vouch_for_its_last_container(lab: Lab) -> None:
     """The next one has the same hardware address, and the agent has not heard it yet."""
     crashed, following = Match(lab, 30, "02:42:ac:11:00:1e"), Match(lab, 31)

@@ -6,10 +6,9 @@ from collections.abc import Iterator
 
 import pytest
 from echo_matches import TOLD, Match, Player, claim, matches_lab
-from harms import EndedError
 from harness import ECHO_PORT, Lab, readable
 from one_host import SilenceError, firewall, require_device_type
-from strict_host import HOST, PORTS, TCP, UDP, restart_agent, shell, wait_for_hosts
+from strict_host import HOST, PORTS, TCP, UDP, shell, wait_for_hosts
 
 
 class PassedError(Exception):
@@ -75,14 +74,3 @@ def test_known_issue_a_macvlan_container_that_is_replaced_passes_on_no_player(la
         if (answer := player.ask()) == following.name:
             raise PassedError
         assert answer == TOLD
-
-
-@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues.md")
-def test_known_issue_a_redirect_outlives_a_restart_though_untracked_packets_are_rejected(lab: Lab) -> None:
-    with firewall(lab, HOST, "input", f"tcp dport {ECHO_PORT} ct state untracked reject with tcp reset"):
-        player = Player(lab, TCP, PORTS["redirect"])
-        assert player.ask() == 0
-        for _ in range(3):
-            restart_agent(lab)
-            if player.ask() == TOLD:
-                raise EndedError

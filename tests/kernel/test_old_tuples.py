@@ -100,11 +100,22 @@ def test_a_spread_ports_udp_flows_outlive_the_nats_memory(lab: Lab, match: Match
             assert [player.ask() for player in players] == servers
 
 
-def test_a_redirect_outlives_a_restart_and_a_flush_though_untracked_packets_are_dropped(lab: Lab) -> None:
-    with firewall(lab, HOST, "input", f"th dport {ECHO_PORT} ct state untracked drop"):
+@pytest.mark.parametrize("verdict", ["drop", "reject", "meta l4proto tcp reject with tcp reset"])
+def test_a_redirect_outlives_a_restart_and_a_flush_though_untracked_packets_are_dropped(
+    lab: Lab, verdict: str
+) -> None:
+    with firewall(lab, HOST, "input", f"th dport {ECHO_PORT} ct state untracked {verdict}"):
         players = [Player(lab, kind, PORTS["redirect"], family) for kind in (TCP, UDP) for family in (V4, V6)]
         assert answers(players * 2) == {0}
         for fault in (restart_agent, flush_conntrack):
             flush_conntrack(lab)
             fault(lab)
             assert answers(players * 2) == {0}
+
+
+def test_a_rule_that_rejects_tracked_packets_too_still_ends_such_a_connection(lab: Lab) -> None:
+    player = Player(lab, TCP, PORTS["redirect"])
+    assert player.ask() == 0
+    restart_agent(lab)
+    with firewall(lab, HOST, "input", f"tcp dport {ECHO_PORT} reject with tcp reset"):
+        assert player.ask() == TOLD

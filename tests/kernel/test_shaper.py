@@ -53,14 +53,15 @@ def test_each_of_two_servers_answers_one_socket_from_its_own_port(lab: Lab, fami
 
 
 @contextlib.contextmanager
-def shaper_and_mapped_port(lab: Lab, match: str = "u32 0 0") -> Iterator[None]:
+def shaper_and_mapped_port(lab: Lab, match: str = "u32 0 0", prepare: str = ":") -> Iterator[None]:
     """What comes in is queued, and port 7003 leads to 7000."""
     if subprocess.run(
         ["unshare", "--net", "ip", "link", "add", "type", "ifb"], capture_output=True
     ).returncode:
         pytest.skip("this kernel has no module for `ifb`")
     redirect = f"protocol all u32 match {match} action mirred egress redirect dev ifb9"
-    script = f"""ip link add ifb9 up type ifb; tc qdisc add dev ifb9 root tbf rate 5mbit burst 1600 limit 1m
+    script = f"""ip link add ifb9 type ifb; {prepare}; ip link set ifb9 up
+        tc qdisc add dev ifb9 root tbf rate 5mbit burst 1600 limit 1m
         tc filter add dev eth0 ingress priority 60000 {redirect}
         nft 'table ip ports {{ chain c {{ type nat hook prerouting priority dstnat;
             udp dport 7003 dnat to :7000; }}; }}'"""
@@ -70,6 +71,22 @@ def shaper_and_mapped_port(lab: Lab, match: str = "u32 0 0") -> Iterator[None]:
     finally:
         shell(lab, HOST, "tc filter delete dev eth0 ingress priority 60000; ip link delete ifb9")
         shell(lab, HOST, "nft delete table ports")
+
+
+def test_a_mapped_port_is_answered_before_the_agent_has_noticed_the_shaper(lab: Lab) -> None:
+    """This is the host's first shaper, and the agent takes no device with an address for one."""
+    address = "198.19.77.1/32 dev ifb9"
+    with (
+        shaper_and_mapped_port(lab, prepare=f"ip address add {address}"),
+        lab.open(AF_INET, SOCK_DGRAM) as player,
+    ):
+        asked = lab.vips[AF_INET], 7003
+        for change in (":", f"ip address delete {address}"):
+            shell(lab, HOST, change)
+            let_nodes_look()
+            for _ in range(5):
+                player.sendto(bytes(1000), asked)
+            assert {player.recvfrom(1000)[1] for _ in range(5)} == {asked}
 
 
 @pytest.mark.parametrize("size", [1000, 2000], ids=["whole", "fragments"])
