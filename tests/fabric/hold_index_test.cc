@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <map>
 #include <random>
 #include <set>
@@ -10,10 +11,10 @@ namespace ff {
 namespace {
 
 // Hashes are drawn from `mask`, with `ones` set, so that they can be made to collide and to crowd one end.
-void check_against_a_map(uint32_t shards, size_t most, uint64_t mask, uint64_t ones) {
+void check_against_a_map(uint32_t shards, uint64_t mask, uint64_t ones) {
   constexpr uint32_t kRecords = 2000;
   std::mt19937_64 random(shards);
-  HoldIndex index(shards, most);
+  HoldIndex index(shards);
   std::map<uint32_t, uint64_t> hashes;
   for (int step = 0; step < 10'000; ++step) {
     const uint32_t record = random() % kRecords;
@@ -38,18 +39,32 @@ void check_against_a_map(uint32_t shards, size_t most, uint64_t mask, uint64_t o
 }
 
 TEST(HoldIndex, FindsAndListsWhatAMapDoes) {
-  for (const uint32_t shards : {1, 4, 4096}) {
-    for (const size_t most : {1, 100'000, 8'000'000, 1'000'000'000})
-      check_against_a_map(shards, most, UINT64_MAX, 0);
-  }
+  for (const uint32_t shards : {1, 4, 4096}) check_against_a_map(shards, UINT64_MAX, 0);
 }
 
 TEST(HoldIndex, EvenIfTheHashesCollideAtEitherEnd) {
   for (const uint32_t shards : {1, 4096}) {
-    check_against_a_map(shards, 8'000'000, 0xff, 0);
-    check_against_a_map(shards, 8'000'000, 0xff, ~uint64_t{0xff});
-    check_against_a_map(shards, 8'000'000, 0x3'0000'00ff, 0xffff'ff00);
+    check_against_a_map(shards, 0xff, 0);
+    check_against_a_map(shards, 0xff, ~uint64_t{0xff});
+    check_against_a_map(shards, 0x3'0000'00ff, 0xffff'ff00);
   }
+}
+
+// The least CPU time of three tries.
+std::clock_t time_to_fill(uint64_t shards_in_use) {
+  std::clock_t least = std::numeric_limits<std::clock_t>::max();
+  for (int tries = 0; tries < 3; ++tries) {
+    std::mt19937_64 random(shards_in_use);
+    HoldIndex index(4096);
+    const std::clock_t began = std::clock();
+    for (uint32_t record = 0; record < 300'000; ++record) index.add(random() % (shards_in_use << 32), record);
+    least = std::min(least, std::clock() - began);
+  }
+  return least;
+}
+
+TEST(HoldIndex, IsNoSlowerAtAHostWithASixthOfTheShards) {
+  EXPECT_LT(time_to_fill(4096 / 6), 5 * time_to_fill(4096));
 }
 
 }  // namespace

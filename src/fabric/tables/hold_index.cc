@@ -1,24 +1,17 @@
 #include "fabric/tables/hold_index.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "fabric/base/invariant.h"
 
 namespace ff {
 namespace {
 
-constexpr size_t kLargestPart = 32'768;  // It grows in a third of a millisecond.
-constexpr size_t kFullestPart = 80;      // Both are percentages.
+constexpr size_t kFullestPart = 80;  // Both are percentages.
 constexpr size_t kGrownPart = 60;
-constexpr size_t kSpareEntries = 16;  // After the last slot.
+constexpr size_t kSpareEntries = 8;  // After the last slot.
 
 }  // namespace
-
-HoldIndex::HoldIndex(uint32_t shards, size_t most_entries)
-    : hash_mask_((uint64_t{shards} << 32) - 1),
-      parts_(std::min<size_t>(shards, std::bit_ceil(most_entries / kLargestPart))),
-      shard_bits_in_rank_(std::countr_zero(shards / parts_.size())) {}
 
 void HoldIndex::add(uint64_t hash, uint32_t record) {
   const Order order = order_of(hash);

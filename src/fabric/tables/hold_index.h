@@ -14,7 +14,7 @@ class HoldIndex {
  public:
   static constexpr uint32_t kNone = UINT32_MAX;
 
-  HoldIndex(uint32_t shards, size_t most_entries);
+  explicit HoldIndex(uint32_t shards) : shard_mask_(shards - 1), parts_(shards) {}
 
   size_t size() const { return size_; }
   void prefetch(uint64_t hash) const {
@@ -34,13 +34,10 @@ class HoldIndex {
   // The first record of the shard that `accept`s, or kNone.
   template <typename Accept>
   uint32_t find_in(ShardId shard, Accept&& accept) const {
-    const uint64_t hash = uint64_t{shard} << 32;
-    const Order last = order_of(hash | UINT32_MAX);
-    const Entry* const last_start = start_of(last);
-    for (const Entry* entry = seek(order_of(hash));; ++entry) {
-      if (entry->is_free() ? entry >= last_start : entry->rank > last.rank) return kNone;
-      if (!entry->is_free() && accept(entry->record)) return entry->record;
+    for (const Entry& entry : parts_[shard].entries) {
+      if (!entry.is_free() && accept(entry.record)) return entry.record;
     }
+    return kNone;
   }
   void add(uint64_t hash, uint32_t record);
   void erase(uint64_t hash, uint32_t record);
@@ -55,23 +52,21 @@ class HoldIndex {
 
     bool is_free() const { return record == kNone; }
   };
-  // Some neighbouring shards. Parts grow one at a time, so that no packet waits long for that. The entries
-  // are sorted by rank, each at or after the slot that its rank suggests, and end with more than kAtOnce free
-  // ones.
+  // One shard, since with fewer copies than sites a host has the tuples of only some. Parts grow one at a
+  // time, so that no packet waits long for that. The entries are sorted by rank, each at or after the slot
+  // that its rank suggests, and end with more than kAtOnce free ones.
   struct Part {
     std::vector<Entry> entries{kAtOnce + 1};
     uint32_t slots = 0;
     uint32_t size = 0;
   };
-  // The shard, and then as much of the hash as fits.
   struct Order {
     uint32_t part;
     uint32_t rank;
   };
 
   Order order_of(uint64_t hash) const {
-    const uint64_t bits = (hash & hash_mask_) >> shard_bits_in_rank_;
-    return {static_cast<uint32_t>(bits >> 32), static_cast<uint32_t>(bits)};
+    return {static_cast<uint32_t>(hash >> 32) & shard_mask_, static_cast<uint32_t>(hash)};
   }
   static size_t slot_of(uint32_t rank, uint32_t slots) { return uint64_t{rank} * slots >> 32; }
   const Entry* start_of(Order order) const {
@@ -88,9 +83,8 @@ class HoldIndex {
   }
   static void resize(Part& part, size_t entries);
 
-  uint64_t hash_mask_;
+  uint32_t shard_mask_;
   std::vector<Part> parts_;
-  int shard_bits_in_rank_;
   size_t size_ = 0;
 };
 

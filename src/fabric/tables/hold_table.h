@@ -16,7 +16,7 @@ struct HoldPreview {
     uint64_t hash;
   };
 
-  explicit HoldPreview(const Settings& settings) : index(settings.shards, settings.max_flows) {}
+  explicit HoldPreview(const Settings& settings) : index(settings.shards) {}
 
   HoldIndex index;
   std::vector<Seen> records;
