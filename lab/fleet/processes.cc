@@ -194,7 +194,8 @@ Usage Processes::usage(Id id) const {
   if (pid == 0) return {.cpu_s = child.ended_cpu_s};
   const double cpu_s = child.ended_cpu_s + cpu_seconds(pid);
   lock.unlock();
-  return {cpu_s, resident_bytes(pid), seconds_waited(pid)};
+  const Scheduled first = first_thread_of(pid);
+  return {cpu_s, resident_bytes(pid), first.waited_s, first.ran_s};
 }
 
 std::vector<Processes::Exit> Processes::take_exits() {

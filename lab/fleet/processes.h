@@ -26,7 +26,8 @@ struct Command {
 struct Usage {
   double cpu_s = 0;        // Of every run so far, ended ones too.
   uint64_t rss_bytes = 0;  // Of the present run, like the next.
-  double waited_s = 0;     // For a core.
+  double waited_s = 0;     // For a core, by its first thread.
+  double ran_s = 0;        // That thread.
 };
 
 // Any thread may use it.

@@ -17,12 +17,16 @@ inline double cpu_seconds(pid_t pid) {
   return static_cast<double>(used.tv_sec) + (static_cast<double>(used.tv_nsec) / 1e9);
 }
 
-// For a core, by its first thread.
-inline double seconds_waited(pid_t pid) {
+struct Scheduled {
+  double ran_s = 0;
+  double waited_s = 0;  // For a core.
+};
+
+inline Scheduled first_thread_of(pid_t pid) {
   double ran_ns = 0;
   double waited_ns = 0;
   std::ifstream(fmt::format("/proc/{}/schedstat", pid)) >> ran_ns >> waited_ns;
-  return waited_ns / 1e9;
+  return {ran_ns / 1e9, waited_ns / 1e9};
 }
 
 inline uint64_t resident_bytes(pid_t pid) {
