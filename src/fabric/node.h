@@ -26,6 +26,9 @@ struct Node {
   // Its players are better served elsewhere, so the router may be taking them away. Unless the other sites
   // are a quorum without us, nobody can admit them sooner, and the router might take them across a cut.
   bool last_resort() const { return (is_badly_linked() && !keeps_its_players) || is_held_up(); }
+  // One that is only relieved can still reach the homes, and serves whoever comes as usual.
+  bool lowers_its_route() const { return last_resort() || is_relieved(); }
+  bool is_relieved() const { return peers.is_relieved(self.id) && peers.has_quorum(); }
   bool is_badly_linked() const { return is_cut_off || peers.has_only_lossy_links(); }
   bool is_held_up() const {
     return clocks.awake() < held_up_until && peers.sites_alive() > settings.roll().majority();

@@ -119,16 +119,66 @@ void expect_no_worse_than_stopped(const std::function<Process&(Stage&)>& choose)
     return count;
   };
   EXPECT_EQ(turned_away(false), 0);
-  const size_t count = turned_away(true);
-  expect_known_issue("turned away", [&] { EXPECT_EQ(count, 0) << "were turned away"; });
+  EXPECT_EQ(turned_away(true), 0);
 }
 
-TEST(KnownIssueStarvedDuties, AStarvedAgentIsGivenNoNewPlayers) {
+TEST(AStarvedAgent, IsGivenNoNewPlayers) {
   expect_no_worse_than_stopped([](Stage& stage) -> Process& { return *stage.hosts_of(0).front(); });
 }
 
-TEST(KnownIssueStarvedDuties, AStarvedForwarderLosesTheSeatsThatOtherSitesNeed) {
+TEST(AStarvedForwarder, LosesTheSeatsThatOtherSitesNeed) {
   expect_no_worse_than_stopped([](Stage& stage) -> Process& { return stage.forwarder(0, 0); });
+}
+
+size_t seats_of(ForwarderProcess& forwarder) { return forwarder.forwarder()->status().seats; }
+bool has_its_duties(ForwarderProcess& forwarder) {
+  return seats_of(forwarder) > 0 && forwarder.announcement() == Announcement::kPreferred;
+}
+
+TEST(AStarvedForwarder, GivesUpItsSeatsAndRouteUntilItHasRecovered) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.connect();
+  ForwarderProcess& slow = stage.fleet.forwarders.front();
+  slow.starve(300ms, 5ms, stage.world.now() + 10s);
+  stage.run_for(4s);
+  for (int second = 0; second < 6; ++second, stage.run_for(1s)) {
+    EXPECT_EQ(seats_of(slow), 0);
+    EXPECT_NE(slow.announcement(), Announcement::kPreferred);
+  }
+  EXPECT_TRUE(stage.world.timeline.run_until([&] { return has_its_duties(slow); }, 8s));
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+TEST(AStarvedForwarder, TakesTheSeatsBackIfItsSiblingDies) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.connect();
+  ForwarderProcess& slow = stage.fleet.forwarders.front();
+  slow.starve(300ms, 5ms, stage.world.now() + 60s);
+  stage.run_for(5s);
+  ASSERT_EQ(seats_of(slow), 0);
+  stage.forwarder(0, 1).crash();
+  EXPECT_TRUE(stage.world.timeline.run_until([&] { return seats_of(slow) > 0; }, 30s));
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+TEST(AStarvedForwarder, CarriesOnIfItsPeersAreShortOfTimeToo) {
+  for (const size_t each : {1, 2}) {
+    for (const Duration others_wait : {Duration{90ms}, Duration{300ms}}) {
+      Stage stage(plan_with({each, each, each}));
+      const Time end = stage.world.now() + 10s;
+      ForwarderProcess& slow = stage.fleet.forwarders.front();
+      for (Process& one : stage.fleet.forwarders) one.starve(&one == &slow ? 300ms : others_wait, 5ms, end);
+      const auto is_relieved = [&] { return slow.forwarder()->status().relieved || seats_of(slow) == 0; };
+      EXPECT_FALSE(stage.world.timeline.run_until(is_relieved, 20s)) << each << " " << others_wait / 1ms;
+    }
+  }
+}
+
+TEST(AForwarderThatPausesTwice, KeepsItsDuties) {
+  Stage stage(plan_with({2, 2, 2}));
+  ForwarderProcess& slow = stage.fleet.forwarders.front();
+  slow.starve(900ms, 100ms, stage.world.now() + 1500ms);
+  EXPECT_FALSE(stage.world.timeline.run_until([&] { return slow.forwarder()->status().relieved; }, 8s));
 }
 
 // As when a congested machine's queues fill.

@@ -41,6 +41,7 @@ constexpr std::array kNodeGauges{
     Gauge{"table_bytes", "Memory of this forwarder's tables."},
     Gauge{"hosts", "Registered hosts."},
     Gauge{"hosts_accepting", "Hosts that are alive and take new connections."},
+    Gauge{"relieved", "The forwarder is short of CPU, and leaves its duties to others."},
     Gauge{"challenging", "New clients must send their first packet again."},
     Gauge{"holds", "Connections that this agent holds."}};
 constexpr std::array kBackendGauges{Gauge{"weight", "The backend's weight."},

@@ -210,6 +210,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"unheard_tunnels", node_names(status.unheard_tunnels, control)},
                  {"fault", status.fault},
                  {"route_doubt", status.route_doubt},
+                 {"relieved", status.relieved},
                  {"challenging", status.challenging}});
   return result;
 }

@@ -54,6 +54,14 @@ bool Member::needed_as_monitor(Revision known) const {
   return true;
 }
 
+bool Member::is_spared_as_monitor() const {
+  return node_.peers.is_relieved(node_.self.id) && std::ranges::any_of(monitors_, [&](const auto& entry) {
+           const Peer* monitor = node_.peers.find(entry.first);
+           return monitor != nullptr && monitor->info.site == node_.self.site && !monitor->is_relieved() &&
+                  node_.clocks.awake() - entry.second < kSuspectAfter;
+         });
+}
+
 bool Member::beat_due() {
   const Time due = timer_.next();
   if (!timer_.due(node_.now())) return false;
@@ -66,6 +74,7 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   beat.clock = node_.clocks.ballot();
   if (beat.sent == 0) beat.sent = to_wire(node_.now());
   beat.host = host_;
+  beat.strain = strain_.measure(node_);
   if (!host_) search_dark_sites(node_);
   beat.services = node_.services.ready();
   beat.hearing = hearing_of(node_.self.site);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "fabric/cluster/exception_feed.h"
+#include "fabric/cluster/strain.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -22,6 +23,8 @@ class Member {
   // By a node whose membership is `known`. However late the monitors are, a site keeps only the first three
   // that are heard, since each one more is work for all.
   bool needed_as_monitor(Revision known) const;
+  // This forwarder is relieved, and a sibling that is not sends it views.
+  bool is_spared_as_monitor() const;
 
   bool beat_due();
   // Fills in the beat's membership and the times that it lacks, and sends it.
@@ -51,6 +54,7 @@ class Member {
   bool host_;
   Periodic timer_{kBeat};
   uint32_t beats_ = 0;
+  StrainGauge strain_;
   // When each monitor last answered, and each forwarder was first tried. These times are on the awake clock.
   std::map<NodeId, Time> monitors_;
   std::map<NodeId, Time> tried_;

@@ -52,8 +52,9 @@ enum class Hearing : uint8_t {
   kNothing,
   kCutOff,  // Nothing, and its own site's monitors have lost the other sites too.
 };
-constexpr uint64_t kTakesNoPlayers = 1;  // A forwarder drains, or has a fault.
-constexpr uint64_t kRouteInDoubt = 2;    // It does not know that a router has its route.
+constexpr uint64_t kTakesNoPlayers = 1;                  // A forwarder drains, or has a fault.
+constexpr uint64_t kRouteInDoubt = 2;                    // It does not know that a router has its route.
+enum class Strain : uint8_t { kNone, kBusy, kStarved };  // See fabric/cluster/strain.h.
 struct Beat {
   Ballot clock;
   uint64_t sent;
@@ -70,6 +71,7 @@ struct Beat {
   EtcdRevision claims;    // How far a forwarder has read them.
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
+  Strain strain;
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
   EtcdRevision ready;     // Every living node is ready for this one.
@@ -81,8 +83,9 @@ struct Exception {  // A node that is not simply alive and open.
   uint64_t closed;
   bool deaf;  // It speaks, and says that it hears nothing.
   bool weightless;
-  bool retired;  // It stays dead, though later lists may leave it out.
-  bool echoes;   // Its kernel answers a monitor, which may never have heard its agent.
+  bool retired;   // It stays dead, though later lists may leave it out.
+  bool echoes;    // Its kernel answers a monitor, which may never have heard its agent.
+  bool relieved;  // It is starved, and its peers have time for its duties.
 
   bool operator==(const Exception&) const = default;
 };
@@ -134,6 +137,7 @@ struct Report {  // From monitor to monitor.
   ServiceVersions services;
   RollCall roll;
   Revision whole;  // Every holder of its seats has said that it is settled so far, and lacks no copies.
+  bool strained;   // Some forwarder of its site is short of time.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;

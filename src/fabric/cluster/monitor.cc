@@ -329,7 +329,10 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   if (report.speaks_for_all) report.voting = watched_.seating_revision();
   report.claims = node_.peers.membership()->claims.read_to();
   report.services = {node_.services.ready(), node_.settings.service_change.version};
-  watched_.list_in(report, own_contact_, reports[self]);
+  const bool others_are_strained = node_.settings.any_site([&](SiteId site) {
+    return site != self && std::ranges::any_of(reports[site], &msg::Report::strained);
+  });
+  watched_.list_in(report, own_contact_, reports[self], others_are_strained);
   list_retired(reports, report);
   return report;
 }

@@ -23,6 +23,7 @@ class Monitor {
   void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
   void on_read(const Peer& from, const msg::ChangesRead& read);
   Time tick();
+  void resign() { last_beat_at_ = {}; }
 
   bool active() const { return node_.clocks.awake() - last_beat_at_ < kDeadAfter; }
   // Rule 10: every home of a quorum of sites knows the host's tuples, and no home has lately heard one.

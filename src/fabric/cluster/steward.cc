@@ -75,7 +75,7 @@ bool Steward::awaits_siblings() const {
 bool Steward::leads_site() const {
   for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders) {
     if (forwarder.node.id == node_.self.id) return true;
-    if (node_.peers.alive(forwarder.node.id)) return false;
+    if (node_.peers.alive(forwarder.node.id) && !node_.peers.is_relieved(forwarder.node.id)) return false;
   }
   return false;
 }
@@ -144,8 +144,9 @@ bool Steward::has_proved_itself(const Peer& forwarder) const {
   return registered_at(forwarder.info.id) <= peers.site(node_.self.site).view.covers;
 }
 
-// Replacing a dead forwarder loses nothing, so it is done at once. Seating a new one takes shards from homes
-// that have caught up, so it waits until the whole fabric has settled, and sites take turns.
+// Replacing a dead forwarder loses nothing, so it is done at once. Seating a new one, or relieving a starved
+// one, takes shards from homes that have caught up, so it waits until the whole fabric has settled, and sites
+// take turns.
 std::optional<Reseat> Steward::own_reseat() {
   const Membership& membership = *node_.peers.membership();
   const SiteMembers& site = membership.sites[node_.self.site];
@@ -164,6 +165,11 @@ std::optional<Reseat> Steward::own_reseat() {
     if (has_seats) staying.push_back(forwarder);
     if (has_seats || has_proved_itself(peer)) wanted.push_back(forwarder);
   }
+  const auto is_relieved = [&](const ForwarderRecord& one) { return node_.peers.is_relieved(one.node.id); };
+  const auto can_stand_in = [&](const ForwarderRecord& one) {
+    return !is_relieved(one) && !node_.peers.find(one.node.id)->draining();
+  };
+  if (std::ranges::any_of(wanted, can_stand_in)) std::erase_if(wanted, is_relieved);
   if (wanted.empty() || (!has_hosts(membership) && is_gathering(site.forwarders->size())))
     return std::nullopt;
   if (staying.empty() || !has_hosts(membership)) staying = wanted;

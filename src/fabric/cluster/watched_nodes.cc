@@ -133,7 +133,31 @@ Contact WatchedNodes::judge(NodeId id, const WatchedNode& watched, Siblings sibl
   return contact;
 }
 
-void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings siblings) const {
+// A forwarder that takes no players can stand in for no other.
+StrainTally WatchedNodes::tally_strain(bool of_hosts) const {
+  StrainTally tally;
+  for (const auto& [id, watched] : watched_) {
+    const msg::Beat& beat = watched.beat;
+    if (watched.site != node_.self.site || beat.host != of_hosts || !watched.listened.heard_at) continue;
+    if (!of_hosts && (beat.closed & msg::kTakesNoPlayers) != 0) continue;
+    if (watched.contact(node_.clocks) != Contact::kDead) tally.add(beat.strain);
+  }
+  return tally;
+}
+
+void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings siblings,
+                           bool other_sites_are_strained) const {
+  const StrainTally forwarders = tally_strain(/*of_hosts=*/false);
+  std::optional<StrainTally> hosts;
+  const auto relieves = [&](NodeId id, const msg::Beat& beat) {
+    if (beat.strain != msg::Strain::kStarved) return false;
+    const bool already = node_.peers.is_relieved(id);
+    if (beat.host && !hosts) hosts = tally_strain(/*of_hosts=*/true);
+    if (beat.host) return hosts->can_spare_the_starved(already);
+    return forwarders.all > 1 ? forwarders.can_spare_the_starved(already)
+                              : already || !other_sites_are_strained;
+  };
+  report.strained = forwarders.strained > 0;
   uint32_t tenures = 0;
   bool lags = false;
   for (const auto& [id, watched] : watched_) {
@@ -145,11 +169,13 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
     const bool lives = contact == Contact::kDirect;
     const msg::Beat& beat = watched.beat;
     const bool deaf = is_deaf(watched, lives);
-    if (!lives || deaf || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
+    const bool relieved = relieves(id, beat);
+    if (!lives || deaf || relieved || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
       report.exceptions.push_back({id, contact, lives ? beat.closed : 0, deaf, lives && beat.weightless,
                                    false,
                                    !lives && contact != Contact::kDead &&
-                                       watched.stall.goes_on(watched.listened.silent_since(), node_.clocks)});
+                                       watched.stall.goes_on(watched.listened.silent_since(), node_.clocks),
+                                   relieved});
     if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
     if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
     if (lives && !beat.host) {

@@ -6,6 +6,7 @@
 
 #include "fabric/cluster/listened.h"
 #include "fabric/cluster/stall.h"
+#include "fabric/cluster/strain.h"
 #include "fabric/cluster/two_way.h"
 
 namespace ff {
@@ -49,13 +50,15 @@ class WatchedNodes {
   Revision seating_revision() const { return seating_->revision; }
   Revision whole_up_to(Revision followed) const;
   // The report's `covers` must be set. `own_contact` is what the site's other monitors make of this one.
-  void list_in(msg::Report& report, Contact own_contact, Siblings siblings) const;
+  void list_in(msg::Report& report, Contact own_contact, Siblings siblings,
+               bool other_sites_are_strained) const;
 
   void serialize(Archive& archive) { archive(watched_, orphans_); }
 
  private:
   bool is_deaf(const WatchedNode& watched, bool lives) const;
   Contact judge(NodeId id, const WatchedNode& watched, Siblings siblings) const;
+  StrainTally tally_strain(bool of_hosts) const;
   void adopt_orphan(const KernelEcho& echo);
 
   Node& node_;

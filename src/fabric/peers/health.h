@@ -89,6 +89,11 @@ class PeerHealth {
   // membership. This is whether that is sure to have the node.
   bool is_watched(const Peer& peer) const;
   bool accepts(NodeId host, ServiceId service) const;
+  // It is starved, and others should do its work: see fabric/cluster/strain.h.
+  bool is_relieved(NodeId id) const {
+    const Peer* peer = exceptions_.empty() ? nullptr : addresses_.find(id);
+    return peer != nullptr && peer->is_relieved();
+  }
   bool takes_only_claims(const Peer& host) const { return host.excepted && host.weightless && alive(host); }
   // Its site has just come back, and may have retired it in a membership that has yet to reach us.
   bool may_be_retired(NodeId host) const;

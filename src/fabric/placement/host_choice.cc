@@ -65,7 +65,8 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
                : node.peers.membership()->pick_host(*service, hash, usable, lane, anchor);
   };
   const NodeId sure = pick([&](NodeId host) {
-    return accepts(host) && !doubtful(host) && !node.peers.is_hard_to_reach(host, ingress);
+    return accepts(host) && !doubtful(host) && !node.peers.is_relieved(host) &&
+           !node.peers.is_hard_to_reach(host, ingress);
   });
   return sure != NodeId::kNone ? sure : pick(accepts);
 }
