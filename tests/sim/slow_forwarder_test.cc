@@ -80,6 +80,13 @@ TEST_P(ASlowMonitor, ThatIsItsSitesOnlyOneCostsAFewOfItsTurns) {
   EXPECT_LE(stage.ms_until_all_end(), std::max(kAnswerDue, 10 * GetParam().waits) / 1ms);
 }
 
+TEST(KnownIssueStarvedDuties, ASitesOnlyForwarderHidesNoHostsDeath) {
+  BesideASlowOne stage({1, 1, 1}, 1, {700ms, 5ms});
+  stage.hosts_of(1).front()->power_off();
+  const int64_t took_ms = stage.ms_until_all_end();
+  expect_known_issue("reset late", [&] { EXPECT_LE(took_ms, kAnswerDue / 1ms) << "they were reset late"; });
+}
+
 TEST_P(ASlowMonitor, TakesNoStalledAgentForDead) {
   for (const size_t monitors : {3, 1}) {
     BesideASlowOne stage({1, monitors, 1}, 1, GetParam());
