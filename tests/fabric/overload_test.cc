@@ -98,6 +98,31 @@ TEST_F(OverloadTest, ThreeTimesCapacityHarmsNoOpenConnectionAndLeavesNobodyUnans
   EXPECT_EQ(fabric_.wired().count("reset_connections"), 0);
 }
 
+size_t third_syns_at(size_t times_capacity) {
+  constexpr size_t kCapacityPerMs = 36;
+  BusyFabric fabric;
+  fabric.set_reconnects(false);
+  fabric.run_for(500ms, kCapacityPerMs, kPacketsPerMs);
+  const size_t in_burst = fabric.run_for(3s, times_capacity * kCapacityPerMs, kPacketsPerMs).answered_late;
+  return in_burst + fabric.run_for(2s, 2, kPacketsPerMs).answered_late;
+}
+
+TEST(FiveTimesCapacity, LeavesNobodyUnanswered) { EXPECT_EQ(third_syns_at(5), 0); }
+
+TEST(KnownIssueOverload, NobodyIsUnansweredThoughRefusalsAloneFillTheCores) {
+  const size_t late = third_syns_at(12);
+  expect_known_issue("a third SYN", [&] { EXPECT_EQ(late, 0) << "some needed a third SYN"; });
+}
+
+TEST(LinksThatDeliverNothing, GetNoMoreMessagesThanInACalm) {
+  BusyFabric fabric;
+  fabric.set_reconnects(false);
+  const int64_t of_three_in_a_calm = fabric.run_for(1s, 1, 0).work;
+  fabric.wired().paused = {2, 3, 5, 6};
+  fabric.run_for(2s, 1, 0);
+  EXPECT_LE(fabric.run_for(1s, 1, 0).work, of_three_in_a_calm / 3);
+}
+
 TEST_F(OverloadTest, ABurstOfUdpFlowsDoesNotStopTcpFromOpening) {
   fabric_.set_reconnects(false);
   fabric_.run_for(500ms, 2, 20);

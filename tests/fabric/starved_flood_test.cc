@@ -68,16 +68,14 @@ TEST(StarvedFlood, IsNotSuspectedOfTheFirstPlayersAtAForwarderThatHasStalled) {
   EXPECT_EQ(fabric.wired().count(Counter::kDeferredSyns), 0U);
 }
 
-TEST(KnownIssueStarvedFlood, GetsNoPlayerRefused) {
+TEST(StarvedFlood, GetsNoPlayerRefused) {
   EXPECT_EQ(players_refused(0), 0U);
-  const size_t refused = players_refused(30);
-  expect_known_issue("players were refused", [&] { EXPECT_EQ(refused, 0U) << "players were refused"; });
+  EXPECT_EQ(players_refused(30), 0U);
 }
 
-TEST(KnownIssueStarvedFlood, KeepsNoUdpFlowFromOpening) {
+TEST(StarvedFlood, KeepsNoUdpFlowFromOpening) {
   EXPECT_EQ(losses_with(6ms, 0).udp_not_opened, 0);
-  const Losses losses = losses_with(6ms, 30);
-  expect_known_issue("did not open", [&] { EXPECT_EQ(losses.udp_not_opened, 0) << "some did not open"; });
+  EXPECT_EQ(losses_with(6ms, 30).udp_not_opened, 0);
 }
 
 // For 1.75 s after a failure no SYN is deferred, so each needs a round or a refusal.

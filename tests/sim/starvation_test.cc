@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -32,13 +33,18 @@ TEST(Starvation, ResetsNobodyThoughSomeNodesWaitMuchLongerThanOthers) {
 
 // Site 0 has the servers, and dies. The other forwarders wait for their cores, for `wait` each time. Returns
 // how long it takes to reset every client.
-Duration resets_take(Duration wait) {
-  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0));
+Duration resets_take(Duration wait, size_t each = 1) {
+  Plan plan = punctual_plan({each, each, each}, /*udp=*/0);
+  plan.settings.shards = std::max<uint32_t>(plan.settings.shards, std::bit_ceil(each));
+  Steered stage(plan);
   stage.place_in(0);
   stage.stay_at(2, {});
   stage.players.connect_newcomers(48, std::nullopt);
   stage.run_for(1s);
-  for (const SiteId site : {1, 2}) stage.forwarder(site, 0).starve(wait, 1ms, stage.world.now() + 30s);
+  for (const SiteId site : {1, 2}) {
+    for (Process* forwarder : stage.fleet.forwarders_of(site))
+      forwarder->starve(wait, 1ms, stage.world.now() + 30s);
+  }
   stage.run_for(2s);
   const Time died = stage.world.now();
   const auto is_open = [](const Connection& one) { return !one.ended; };
@@ -52,6 +58,47 @@ Duration resets_take(Duration wait) {
 TEST(StarvedMonitors, ResetADeadSitesClientsInTime) {
   EXPECT_LE(resets_take(15ms), kAnswerDue);
   EXPECT_LE(resets_take(45ms), kAnswerDue);
+}
+
+TEST(StarvedMonitors, AreNoLaterInALargeFabric) {
+  EXPECT_LE(resets_take(45ms, 24) / 1ms, (resets_take(45ms) + 2 * kBeat) / 1ms);
+}
+
+// Behind plain ECMP, each change of a site's routes hashes all of its players anew.
+TEST(KnownIssueStalls, AForwardersStallMovesNoSiblingsPlayers) {
+  Routed stage(punctual_plan({8, 1, 1}, /*udp=*/0));
+  stage.stay_at(0, {});
+  stage.players.connect_newcomers(160, 100ms);
+  stage.run_for(2s);
+  const auto lookups = [&] { return stage.fleet.counters()[Counter::kLookupLocal]; };
+  const uint64_t before = lookups();
+  stage.pause({&stage.forwarder(0, 5)}, 400ms);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+  expect_known_issue("moved too",
+                     [&] { EXPECT_LE(lookups() - before, 2 * 160 / 8) << "the others moved too"; });
+}
+
+// For a second after a site has lowered its route, a pause in a client's packets may hide a visit elsewhere.
+TEST(KnownIssueStalls, ASplitJustAfterALagResetsItsClientsInTime) {
+  const auto left_open = [](Duration lag) {
+    Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 400ms, Kind::kMixed));
+    stage.place_in(0);
+    stage.stay_at(2, {});
+    stage.players.connect_newcomers(24, 400ms);
+    stage.run_for(2s);
+    stage.lag(2, Channel::kTable, lag);
+    stage.players.connect_newcomers(48, std::nullopt);
+    stage.run_for(400ms);
+    stage.lag(2, Channel::kTable, {});
+    stage.set_split(2, true);
+    stage.run_for(kAnswerDue);
+    const auto first = stage.world.history.connections().begin();
+    return std::count_if(first, first + 24, [](const Connection& one) { return !one.ended; });
+  };
+  EXPECT_EQ(left_open({}), 0);
+  const ptrdiff_t late = left_open(500ms);
+  expect_known_issue("reset late", [&] { EXPECT_EQ(late, 0) << "some were reset late"; });
 }
 
 TEST(Starvation, StutteringMonitorsFenceNoHost) {

@@ -51,3 +51,8 @@ def test_a_reused_port_is_answered_in_time_beside_a_lag(tmp_path: Path) -> None:
 @pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
 def test_known_issue_routers_may_take_a_whole_second(tmp_path: Path) -> None:
     demand_deadlines("router-of-a-second", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
+def test_known_issue_every_site_may_stall_for_half_a_second(tmp_path: Path) -> None:
+    demand_deadlines("stall-of-every-site", tmp_path)

@@ -70,7 +70,7 @@ bool AdmissionControl::has_room(const Flow& flow, const Answer& answer) {
   if (!flow.is_tcp()) return line.has_room(pace_, node_.now());
   const bool familiar = kind_of(flow) == kFamiliarTcp;
   // A flood's rounds would take every moment that we win back, and keep all the homes behind too.
-  if (node_.load.lately_behind() && is_flood(flow, answer)) return false;
+  if ((node_.load.lately_behind() || node_.load.has_swamped_site()) && is_flood(flow, answer)) return false;
   // In a flood the wait would be mostly in vain, and a client takes its timeout from its handshake's length.
   if (!answer.repeated && !line.empty() &&
       (shares_.out_of_credit(familiar) || (proofs_.challenges() && shares_.syns_look_forged())))

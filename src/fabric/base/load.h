@@ -34,6 +34,10 @@ class Load {
     if (inbox_behind_) slow_until_ = clocks_.awake() + kSlowFor;
   }
 
+  // Most forwarders of some site are short of time, and every round is more work for them.
+  void note_swamped_site(bool is_so) { has_swamped_site_ = is_so; }
+  bool has_swamped_site() const { return has_swamped_site_; }
+
   void note_lookups(size_t open) { open_lookups_ = open; }
   size_t open_lookups() const { return open_lookups_; }
 
@@ -98,6 +102,7 @@ class Load {
   size_t open_lookups_ = 0;
   bool packets_far_behind_ = false;
   bool inbox_behind_ = false;
+  bool has_swamped_site_ = false;
   Periodic starved_repairs_{1s};
   TokenBucket resends_{5'000, 2'000};
 };

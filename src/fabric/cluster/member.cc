@@ -35,6 +35,7 @@ void Member::on_view(Peer& from, const msg::View& view) {
   touched_ = std::max(touched_, from_wire(view.touched));
   source_ = from.info.id;
   view_at_ = now;
+  node_.load.note_swamped_site(view.swamped);
   node_.services.hear(view.services.ready, view.services.newest);
   if (list != nullptr) return node_.peers.apply(view, *list);
   node_.peers.apply(view, without_verdicts(node_.peers.exceptions()), /*is_whole=*/false);

@@ -138,6 +138,7 @@ struct Report {  // From monitor to monitor.
   RollCall roll;
   Revision whole;  // Every holder of its seats has said that it is settled so far, and lacks no copies.
   bool strained;   // Some forwarder of its site is short of time.
+  bool swamped;    // Most of them are.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -176,6 +177,7 @@ struct View {  // From a monitor to the nodes that beat to it.
   uint16_t hard_to_reach;  // A bit for each site of which that is true of the links that lead in.
   ServiceVersions services;
   RollCall roll;
+  bool swamped;  // Some site is, as its reports say.
 };
 
 // How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.

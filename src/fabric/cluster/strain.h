@@ -40,6 +40,7 @@ struct StrainTally {
   size_t all = 0;
   size_t strained = 0;
   size_t starved = 0;
+  bool outsiders_are_strained = false;  // They would stand in for a node that has no peer in its site.
 
   void add(msg::Strain strain) {
     ++all;
@@ -48,6 +49,7 @@ struct StrainTally {
   }
   // The duties that the others take may make them busy, which is no reason to hand those back.
   bool can_spare_the_starved(bool already_does) const {
+    if (all <= 1) return already_does || !outsiders_are_strained;
     return (already_does ? starved : strained) <= std::max<size_t>(1, all / 4);
   }
 };

@@ -245,6 +245,7 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
     // Two sites that hear each other reset nobody, so they need whatever way their reports have taken.
     if (!heard[site].empty() && judged.hears_us && judged.next_hop == site && !reaches(all, self, site))
       judged.next_hop = first_hop(settings, self, site, all, links, arrives).value_or(site);
+    view.swamped |= std::ranges::any_of(heard[site], &msg::Report::swamped);
     view.round_trips_us.push_back(links.round_trips_us[site]);
   }
   view.links_are_lossy = has_only_lossy_links(settings, self, Side::kOutward, all);

@@ -145,19 +145,19 @@ StrainTally WatchedNodes::tally_strain(bool of_hosts) const {
   return tally;
 }
 
+bool WatchedNodes::relieves(NodeId id, const msg::Beat& beat, const StrainTally& forwarders,
+                            const StrainTally& hosts) const {
+  return beat.strain == msg::Strain::kStarved &&
+         (beat.host ? hosts : forwarders).can_spare_the_starved(node_.peers.is_relieved(id));
+}
+
 void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings siblings,
                            bool other_sites_are_strained) const {
-  const StrainTally forwarders = tally_strain(/*of_hosts=*/false);
-  std::optional<StrainTally> hosts;
-  const auto relieves = [&](NodeId id, const msg::Beat& beat) {
-    if (beat.strain != msg::Strain::kStarved) return false;
-    const bool already = node_.peers.is_relieved(id);
-    if (beat.host && !hosts) hosts = tally_strain(/*of_hosts=*/true);
-    if (beat.host) return hosts->can_spare_the_starved(already);
-    return forwarders.all > 1 ? forwarders.can_spare_the_starved(already)
-                              : already || !other_sites_are_strained;
-  };
+  StrainTally forwarders = tally_strain(/*of_hosts=*/false);
+  forwarders.outsiders_are_strained = other_sites_are_strained;
+  const StrainTally hosts = tally_strain(/*of_hosts=*/true);
   report.strained = forwarders.strained > 0;
+  report.swamped = 2 * forwarders.strained > forwarders.all;
   uint32_t tenures = 0;
   bool lags = false;
   for (const auto& [id, watched] : watched_) {
@@ -169,7 +169,7 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
     const bool lives = contact == Contact::kDirect;
     const msg::Beat& beat = watched.beat;
     const bool deaf = is_deaf(watched, lives);
-    const bool relieved = relieves(id, beat);
+    const bool relieved = relieves(id, beat, forwarders, hosts);
     if (!lives || deaf || relieved || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
       report.exceptions.push_back({id, contact, lives ? beat.closed : 0, deaf, lives && beat.weightless,
                                    false,

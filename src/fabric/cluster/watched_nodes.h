@@ -59,6 +59,8 @@ class WatchedNodes {
   bool is_deaf(const WatchedNode& watched, bool lives) const;
   Contact judge(NodeId id, const WatchedNode& watched, Siblings siblings) const;
   StrainTally tally_strain(bool of_hosts) const;
+  bool relieves(NodeId id, const msg::Beat& beat, const StrainTally& forwarders,
+                const StrainTally& hosts) const;
   void adopt_orphan(const KernelEcho& echo);
 
   Node& node_;

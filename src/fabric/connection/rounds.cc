@@ -329,6 +329,15 @@ bool Rounds::may_be_queued(const Round& round) const {
   return node_.load.may_be_queued(lateness(round)) && !(round.sent_blind && sees_a_quorum(round));
 }
 
+// Congested links may be why no quorum is in sight, and resends would keep them so. Once one is back, each
+// round is proposed again.
+bool Rounds::may_resend(Round& round) {
+  if (may_be_queued(round)) return false;
+  if (sees_a_quorum(round) || blind_resends_.take(node_.now())) return node_.load.may_resend();
+  round.sent_blind = true;
+  return false;
+}
+
 bool Rounds::meets_a_stall(const Round& round) const {
   return node_.load.lately_behind() || node_.clocks.since_pause() < kDeadline || !sees_a_quorum(round);
 }
@@ -355,7 +364,7 @@ void Rounds::retry(Round& round) {
   table_delay_.on_slow_round(round.key.shard);
   home_.seats().ask_for_news(round.key.shard);
   round.patience += round.patience / 4;
-  !may_be_queued(round) && node_.load.may_resend() ? propose(round) : await_grants(round);
+  may_resend(round) ? propose(round) : await_grants(round);
   reconsider(round);
 }
 

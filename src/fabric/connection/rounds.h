@@ -76,6 +76,7 @@ class Rounds {
   void break_tie(const Round& round);
   bool sees_a_quorum(const Round& round) const;
   bool may_be_queued(const Round& round) const;
+  bool may_resend(Round& round);
   bool meets_a_stall(const Round& round) const;
   void retry(Round& round);
   void hurry_outdated();
@@ -91,6 +92,7 @@ class Rounds {
   Pending<Round, false> rounds_{node_.hasher};
   std::deque<Waiting> waiting_;
   TokenBucket stamp_requests_{1000, 100};
+  TokenBucket blind_resends_{200, 2000};
   uint64_t seat_changes_seen_ = 0;
   Periodic outdated_timer_{10ms};
 };
