@@ -11,3 +11,12 @@
 **Failed.** A tester of the fix found that a service with only IPv6 addresses, which no probe tries, stayed open behind a check of every source. It now closes when all the host's probed addresses have failed. That tester also found that an IPv6 client's proof reopened a host whose only IPv4 address had failed, which then refused its share of the IPv4 players. Such a service now stays closed, so a check of IPv4 on every host still closes IPv6 too.
 
 **Tests.** `test_a_check_of_every_source_closes_many_services_soon`, `test_a_filtered_address_leaves_the_hosts_other_addresses_open`, `ReplyTestTest.AnotherServicesFilterLeavesThisOneOpen`.
+
+## Its players now go to another host
+
+That cost was a regression from 0.5.0. A heartbeat now has 28 bits for the addresses that the host cannot send from, the monitors pass them on, and placement prefers a host without the flow's bit.
+It is only a preference, so two addresses that share a bit cost balance or nearness, and never a refusal. Claims and address affinity still come first.
+
+**Cost.** One more byte in each heartbeat and exception. A page of changes holds 20 exceptions, where it held 24.
+
+**Test.** `test_the_players_of_a_filtered_address_go_to_another_host`, which was an expected failure.

@@ -51,7 +51,6 @@ class Host final : public Process, private AgentPorts {
   void send_to_player(const IpAddress& player, Bytes packet) override;
   bool reserve_table(Bytes /*part*/) override { return true; }
   const HoldMemory* kernel_holds() override { return nullptr; }
-  bool reaches(const IpAddress& /*player*/) override { return true; }
   bool loses_packets_unseen() override { return is_in_a_drill(); }
   bool routes_by_player() override { return false; }
   std::vector<Flow> take_unreached_flows() override { return {}; }

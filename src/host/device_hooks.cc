@@ -113,8 +113,9 @@ void DeviceHooks::hook(unsigned index, const Device& device, Role role, Round& r
 void DeviceHooks::hook_by_filters(unsigned index, const Device& device, Role role, Round& round) {
   if (round.with_ingress_qdisc.contains(index))
     throw std::runtime_error("an `ingress` qdisc on " + device.name + " keeps out the agent's tc filters");
-  // Replies must not pass unseen even until we notice that something has come in the filter's way.
-  if (round.has_tcx && role == Role::kUplink && ++round.uplinks <= kMostUplinksByTcx)
+  // Replies must not pass unseen even until we notice that something has come in the filter's way. The
+  // kernel takes its time over this copy, so a starting agent's players do not wait for it.
+  if (round.has_tcx && has_looked_ && role == Role::kUplink && ++round.uplinks <= kMostUplinksByTcx)
     tcx_.hook(index, TcHook::kEgress);
   filters_.hook(index, device);
   try {

@@ -117,7 +117,7 @@ std::optional<NetworkFault> HostHooks::restore() {
 
   std::string fault = device_hooks_.restore(tun_, tun, v4, v6, devices);
   if (fault.empty()) fault = v4.fault.empty() ? v6.fault : v4.fault;
-  if (std::string other = restore_targets(devices); fault.empty()) fault = std::move(other);
+  if (std::string other = restore_targets(v4, v6, devices); fault.empty()) fault = std::move(other);
   uint32_t narrowest = TunDevice::kUsualMtu;
   for (const auto& [index, device] : devices) {
     if (index != tun && device.is_up) narrowest = std::min(narrowest, device.mtu);
@@ -128,12 +128,16 @@ std::optional<NetworkFault> HostHooks::restore() {
 }
 
 // Returns a fault, or an empty string.
-std::string HostHooks::restore_targets(const std::map<unsigned, Device>& devices) {
+std::string HostHooks::restore_targets(const WayOut& v4, const WayOut& v6,
+                                       const std::map<unsigned, Device>& devices) {
   servers_.look(devices);
   unreached_.look(devices);
-  for (const bool v4 : {true, false}) source_rules_.restore(v4);
+  source_rules_.restore(true, v4.detour);
+  source_rules_.restore(false, v6.detour);
   source_rules_.follow_mtus(take_narrow_paths(programs_));
-  const uint32_t marks = forwards(true) || forwards(false) ? netlink_.routed_marks() : 0;
+  const uint32_t marks_of_rules = netlink_.routed_marks();
+  store_once(state_.marks_of_rules, marks_of_rules);
+  const uint32_t marks = forwards(true) || forwards(false) ? marks_of_rules : 0;
   store_once(state_.routed_marks, marks);
   try {
     untracking_.restore(bpf::kUntrackedMark, marks != 0 ? std::optional(bpf::kShownPriority) : std::nullopt);
@@ -166,7 +170,9 @@ void HostHooks::remove(const Config& config) {
   DeviceHooks::remove(config.agent.servers.interface);
   SourceRules::remove();
   Untracking().remove();
-  Netlink().remove_device(config.agent.servers.interface);  // Its addresses and routes go with it.
+  Netlink netlink;
+  for (const bool v4 : {true, false}) GatewayDetour(v4).lift(netlink, {});
+  netlink.remove_device(config.agent.servers.interface);  // Its addresses and routes go with it.
 }
 
 }  // namespace ff

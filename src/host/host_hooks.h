@@ -42,6 +42,7 @@ class HostHooks {
   // Of the usual ways out.
   uint32_t widest_mtu() const { return widest_mtu_; }
   std::vector<Flow> take_unreached_flows() { return unreached_.take(); }
+  bool has_dropped(const Flow& flow) const { return unreached_.has_dropped(flow); }
   bool take_no_socket(const Flow& flow) const { return unreached_.take_no_socket(flow); }
   void answer_for(NodeId host) const { programs_.map<uint32_t, NodeId>("echoed_map").put(0, host); }
   LostResets& lost_resets() { return lost_resets_; }
@@ -53,7 +54,7 @@ class HostHooks {
   void drop_former_addresses(unsigned tun, const Device& device);
   void drop_address(unsigned tun, const IpAddress& address);
   void list_own_addresses(bool v4, const WayOut& family, const std::map<unsigned, Device>& devices) const;
-  std::string restore_targets(const std::map<unsigned, Device>& devices);
+  std::string restore_targets(const WayOut& v4, const WayOut& v6, const std::map<unsigned, Device>& devices);
 
   const TunDevice& tun_;
   std::vector<Service> services_;  // With what is proposed.

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "fabric/base/ports.h"
 #include "io/netlink.h"
 
 namespace ff {
@@ -15,12 +16,6 @@ enum class Routing : uint8_t { kDefault, kByPlayer, kNone };
 
 class PlayerRoutes {
  public:
-  explicit PlayerRoutes(std::vector<IpAddress> anycast) : anycast_(std::move(anycast)) {}
-
-  void set_addresses(const std::vector<IpAddress>& anycast) {
-    const std::scoped_lock lock(mutex_);
-    anycast_ = anycast;
-  }
   // `silent` are the next hops whose gateways have failed.
   void set(bool v4, Routing routing, std::vector<NextHop> silent = {}) {
     const std::scoped_lock lock(mutex_);
@@ -39,6 +34,8 @@ class PlayerRoutes {
     (v4 ? holes_v4_ : holes_v6_).swap(ranges);
     has_holes_ = !holes_v4_.empty() || !holes_v6_.empty();
   }
+  // A mark may lead the replies round those.
+  void set_routes_by_marks(bool has_marks) { has_marks_ = has_marks; }
 
   // This one goes the other way.
   void set_replies_seem_lost(bool seem_lost) { seem_lost_.store(seem_lost, std::memory_order_relaxed); }
@@ -46,16 +43,18 @@ class PlayerRoutes {
 
   bool is_by_player() const { return has_holes_ || v4_ == Routing::kByPlayer || v6_ == Routing::kByPlayer; }
 
-  bool reaches(const IpAddress& player) {
+  ReplyRoute reply_route(const Flow& flow) {
+    const IpAddress& player = flow.client.address;
     const Routing routing = player.is_v4() ? v4_ : v6_;
-    if (routing == Routing::kNone) return false;
-    if (routing == Routing::kDefault && !has_holes_) return true;
+    if (routing == Routing::kNone) return ReplyRoute::kNone;
+    if (routing == Routing::kDefault && !has_holes_) return ReplyRoute::kFound;
     const std::scoped_lock lock(mutex_);
-    if (routing == Routing::kDefault) return !is_in_a_hole(player) || is_reached_from_any(player);
-    const auto source = std::ranges::find(anycast_, player.is_v4(), &IpAddress::is_v4);
-    const std::optional<FoundRoute> route =
-        source != anycast_.end() ? netlink_.find_route(player, *source) : std::nullopt;
-    return route && has_sound_hop(*route, player.is_v4() ? silent_v4_ : silent_v6_);
+    if (routing == Routing::kDefault && !is_in_a_hole(player)) return ReplyRoute::kFound;
+    const std::optional<FoundRoute> route = netlink_.find_route(player, flow.service.address);
+    if (routing == Routing::kDefault)
+      return route ? ReplyRoute::kFound : (has_marks_ ? ReplyRoute::kOnlyIfMarked : ReplyRoute::kNone);
+    return route && has_sound_hop(*route, player.is_v4() ? silent_v4_ : silent_v6_) ? ReplyRoute::kFound
+                                                                                    : ReplyRoute::kNone;
   }
 
   static bool is_sound(const NextHop& hop, const RouteEntry& route, const std::vector<NextHop>& silent) {
@@ -74,14 +73,7 @@ class PlayerRoutes {
     const auto hole = std::ranges::lower_bound(holes, player.bytes, {}, &Range::second);
     return hole != holes.end() && hole->first <= player.bytes;
   }
-  // A rule may keep a hole to one game's address, and the others' players must go on.
-  bool is_reached_from_any(const IpAddress& player) {
-    return std::ranges::any_of(anycast_, [&](const IpAddress& source) {
-      return source.is_v4() == player.is_v4() && netlink_.find_route(player, source);
-    });
-  }
 
-  std::vector<IpAddress> anycast_;
   Netlink netlink_;
   std::mutex mutex_;
   std::vector<NextHop> silent_v4_;
@@ -89,6 +81,7 @@ class PlayerRoutes {
   Ranges holes_v4_;
   Ranges holes_v6_;
   std::atomic<bool> has_holes_ = false;
+  std::atomic<bool> has_marks_ = false;
   std::atomic<bool> seem_lost_ = false;
   std::atomic<Routing> v4_ = Routing::kDefault;
   std::atomic<Routing> v6_ = Routing::kDefault;

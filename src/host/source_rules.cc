@@ -96,14 +96,14 @@ void SourceRules::review_sources() {
   former_.follow(present);
 }
 
-void SourceRules::restore(bool v4) {
+void SourceRules::restore(bool v4, const std::optional<NextHop>& detour) {
   if (std::exchange(may_have_others_, false)) {
     for (const bool family : {true, false}) netlink_.remove_rules(family);
   }
   if (given(v4).empty()) return;
   const std::optional<UsualRoute> usual = find_usual_route(netlink_, v4);
   const std::vector<uint8_t> route = usual && usual->to.bits == 0 ? usual->message : std::vector<uint8_t>{};
-  const bool has_changed = !copied_.contains(v4) || copied_[v4] != route;
+  const bool has_changed = !copied_.contains(v4) || copied_[v4] != route || detours_[v4] != detour;
 
   if (!v4) {
     for (const uint8_t half : {0x00, 0x80}) netlink_.add_rule({kSourcePriority - 2, {{{half}}, 1}});
@@ -113,12 +113,14 @@ void SourceRules::restore(bool v4) {
     const std::optional<IpAddress> source = source_for(services_[number], v4);
     if (!source) continue;
     const uint32_t table = kFirstSourceTable + number;
-    if (!netlink_.copy_route(route, {Prefix::everything(v4), table, *source, bpf::kRuleTtl}, has_changed))
+    if (!netlink_.copy_route(route, {Prefix::everything(v4), table, *source, bpf::kRuleTtl, 0, detour},
+                             has_changed))
       netlink_.remove_copy(Prefix::everything(v4), table);
     for (const PortRange ports : ports_to_cover(services_[number]))
       netlink_.add_rule({kSourcePriority, sourceless(v4), table, ports});
   }
   copied_[v4] = route;
+  detours_[v4] = detour;
   if (has_changed) mtus_due_ = {};
 }
 
@@ -153,7 +155,8 @@ void SourceRules::follow_mtus(absl::flat_hash_set<IpAddress> paths) {
     const uint32_t mtu = learnt_mtu(address);
     if (mtu == 0 && !copied.contains(address)) continue;
     for (const auto& [table, source] : tables) {
-      if (mtu == 0 || !netlink_.copy_route(copied_[true], {to, table, source, bpf::kRuleTtl, mtu}, true))
+      if (mtu == 0 ||
+          !netlink_.copy_route(copied_[true], {to, table, source, bpf::kRuleTtl, mtu, detours_[true]}, true))
         netlink_.remove_copy(to, table);
     }
   }

@@ -26,7 +26,7 @@ class SourceRules {
   // It removes the rules that are no longer wanted, and leaves the others in place.
   void set_services(const std::vector<Service>& services);
   // Puts right whatever is missing.
-  void restore(bool v4);
+  void restore(bool v4, const std::optional<NextHop>& detour);
   // An error may have taught Linux the MTU of the paths to these addresses.
   void follow_mtus(absl::flat_hash_set<IpAddress> paths);
   // Those that the rules give to sockets, and then those that sockets may still have from earlier rules.
@@ -45,6 +45,7 @@ class SourceRules {
   FormerSources former_;
   Netlink netlink_;
   std::map<bool, std::vector<uint8_t>> copied_;  // By whether it is IPv4's.
+  std::map<bool, std::optional<NextHop>> detours_;
   Time mtus_due_{};
 };
 

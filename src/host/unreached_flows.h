@@ -23,6 +23,9 @@ class UnreachedFlows {
   std::vector<Flow> take();
   // For that thread too: see AgentPorts.
   bool take_no_socket(const Flow& flow) const;
+  bool has_dropped(const Flow& flow) const {
+    return dropped_.find({flow.client, flow.service, flow.is_tcp()}).has_value();
+  }
 
  private:
   void trace(const std::map<unsigned, Device>& devices);

@@ -99,9 +99,9 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
   if (own) way.usual_exits = own->devices();
   if (replies) way.usual_exits.merge(replies->devices());
   family.exits.read_on();
-  // A mark may lead the replies round them.
   const std::vector<Prefix>& holes = family.exits.holes();
-  routes_.set_holes(v4, holes.empty() || netlink_.routed_marks() == 0 ? holes : std::vector<Prefix>{});
+  if (!holes.empty()) routes_.set_routes_by_marks(netlink_.routed_marks() != 0);
+  routes_.set_holes(v4, holes);
   // A host that does not forward has no routed containers.
   way.exits = family.exits.devices(replies || forwards(v4) ? Exits::kToANetwork : Exits::kToAPublicAddress);
   way.exits.insert(way.usual_exits.begin(), way.usual_exits.end());
@@ -110,12 +110,14 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
   if (replies) {
     family.had_default |= replies->reaches_nearly_all;
     way.fault = check_hops(family, *replies, anycast);
+    way.detour = family.detour.hop();
     const NextHop hop = choose_hop(*replies, family.silent);
     way.uplink =
         family.last = {hop.device, own ? own->source : anycast, devices.at(hop.device).hardware_address};
     if (!family.silent.empty() && replies->hops.size() > 1) way.uplink.gateway = gateway_of(hop);
     return way;
   }
+  family.detour.lift(netlink_, anycast_);
   way.fault = missing_default_fault(netlink_, v4, family.had_default, way.exits);
   way.uplink = devices.contains(family.last.device)
                    ? family.last
@@ -130,7 +132,14 @@ std::string WaysOut::check_hops(Family& family, const UsualRoute& route, const I
       family.gateways.find_silent(netlink_, route.hops, routes_.replies_seem_lost());
   const bool is_sound = route.has_default && PlayerRoutes::has_sound_hop(route, silent);
   routes_.set(family.v4, is_sound ? Routing::kDefault : Routing::kByPlayer, silent);
-  const bool is_news = std::exchange(family.silent, silent) != silent;
+  const auto in_use = std::ranges::find_first_of(silent, route.hops_in_use);
+  // Once laid it stays, since Linux may avoid a gateway only until it asks that one again.
+  const std::optional<NextHop> before = family.detour.hop();
+  const bool goes_round = is_sound && (!family.v4 || route.object != 0) &&
+                          (in_use != silent.end() || (before && !silent.empty())) &&
+                          family.detour.lay(netlink_, route, choose_hop(route, silent), anycast_);
+  if (!goes_round) family.detour.lift(netlink_, anycast_);
+  const bool is_news = std::exchange(family.silent, silent) != silent || family.detour.hop() != before;
   if (is_news && route.hops.size() > 1) {
     // A connected socket keeps its next hop until some route changes.
     const KernelRoute any{.to = Prefix::host(anycast), .table = kScratchTable};
@@ -138,11 +147,9 @@ std::string WaysOut::check_hops(Family& family, const UsualRoute& route, const I
     netlink_.remove_route(any);
   }
   if (!route.dark.empty()) return carrier_fault(route);
-  for (const NextHop& hop : silent) {
-    // The addresses were looked up before the gateway was, and the caller tries again after a fault.
-    if (std::ranges::count(route.hops_in_use, hop) > 0)
-      return "the gateway " + hop.gateway.value().to_string() + " does not answer";
-  }
+  // The addresses were looked up before the gateway was, and the caller tries again after a fault.
+  if (in_use != silent.end() && !goes_round)
+    return "the gateway " + in_use->gateway.value().to_string() + " does not answer";
   // A group of next-hop objects avoids them with no setting.
   return family.v4 && route.hops.size() > 1 && route.object == 0 ? have_failed_gateways_avoided() : "";
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "host/exits.h"
+#include "host/gateway_detour.h"
 #include "host/gateway_watch.h"
 #include "host/player_routes.h"
 #include "host/usual_route.h"
@@ -17,6 +18,7 @@ struct WayOut {
   bpf::Uplink uplink{};
   std::set<unsigned> usual_exits{};  // The devices of the usual route.
   std::set<unsigned> exits{};        // Those, and the others that may lead to players.
+  std::optional<NextHop> detour{};   // The only hop that replies may take.
   std::string fault{};
 };
 
@@ -28,7 +30,7 @@ class WaysOut {
 
   // Gives the TUN device the anycast addresses, which replies are routed from. Returns IPv4's way and IPv6's.
   std::pair<WayOut, WayOut> look(unsigned tun, const std::map<unsigned, Device>& devices);
-  void set_addresses(const std::vector<IpAddress>& anycast) { routes_.set_addresses(anycast_ = anycast); }
+  void set_addresses(const std::vector<IpAddress>& anycast) { anycast_ = anycast; }
   PlayerRoutes& routes() { return routes_; }
 
  private:
@@ -36,6 +38,7 @@ class WaysOut {
     bool v4;
     Exits exits{v4};
     GatewayWatch gateways{};
+    GatewayDetour detour{v4};
     std::vector<NextHop> silent{};
     bpf::Uplink last{};  // Of the last usual route.
     bool had_default = false;
@@ -51,7 +54,7 @@ class WaysOut {
   const IpAddress own_;
   const std::string uplink_;
   Netlink netlink_;
-  PlayerRoutes routes_{anycast_};
+  PlayerRoutes routes_;
   Family v4_{true};
   Family v6_{false};
 };

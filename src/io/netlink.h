@@ -41,6 +41,7 @@ struct RouteEntry {
   std::vector<NextHop> dark;  // Those that have no carrier. Linux goes on using them.
   uint32_t object = 0;        // The id of the next-hop object that has the hops, if one does.
   bool was_added = false;     // It does not merely follow from an address.
+  uint8_t table = 0;          // RT_TABLE_COMPAT stands for all those above 255.
 
   std::set<unsigned> devices() const;
 };
@@ -58,15 +59,18 @@ struct RouteCopy {
   IpAddress source;
   uint32_t ttl = 0;
   uint32_t mtu = 0;  // Or the original's.
+  std::optional<NextHop> only_hop{};
 };
 
-// A policy rule for the UDP datagrams of the host's own sockets.
-struct UdpRule {
+// For the packets of the host's own sockets.
+struct PolicyRule {
   uint32_t priority = 0;
   Prefix from;
   uint32_t table = kMainTable;
   std::optional<PortRange> source_ports{};
   bool skips_default = false;  // The table's default route does not count.
+  bool is_only_for_udp = true;
+  uint32_t spared_marks = 0;  // It leaves out the packets whose mark has any of these bits.
 };
 
 // Linux goes on sending to a neighbour that it probes, and sends nothing to one that it seeks.
@@ -123,8 +127,8 @@ class Netlink {
   std::set<uint32_t> list_held_programs(unsigned device);
   // The bits that any policy rule looks for in a mark.
   uint32_t routed_marks();
-  void add_rule(const UdpRule& rule);
-  void remove_rule(const UdpRule& rule);
+  void add_rule(const PolicyRule& rule);
+  void remove_rule(const PolicyRule& rule);
   // Only the policy rules that this program has made.
   void remove_rules(bool v4);
   // Adds a route with the next hops of a FoundRoute's `message`. False if that is empty, or the kernel
@@ -143,7 +147,7 @@ class Netlink {
                Reader read = {});
   // Reads one datagram of an answer, and returns libmnl's verdict.
   int receive(std::string_view what, Reader& read);
-  void change_rule(uint16_t type, uint16_t flags, const UdpRule& rule);
+  void change_rule(uint16_t type, uint16_t flags, const PolicyRule& rule);
   void add_hops_of_object(uint32_t id, RouteEntry& route);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;

@@ -186,12 +186,15 @@ class AtDevice {
     return static_cast<int>(call<BPF_FUNC_redirect>(hop->leaves_by, uint64_t{0}));
   }
 
-  // A program that user space runs has no device to return its packet to, so a copy is sent.
+  // A program that user space runs has no device to return its packet to, so a copy is sent. It is cut
+  // before it is padded, which leaves only zeros.
   template <bool kV4>
   void send_probe(uint32_t device, const Plan& plan) {
     NextHop hop;
-    if (look_up_hop<kV4>(skb_, device, *plan.from, plan.tunnel, 0, hop) &&
+    if (look_up_hop<kV4>(skb_, device, *plan.from, plan.tunnel, plan.packet.size, hop) &&
         call<BPF_FUNC_skb_change_tail>(skb_, ETH_HLEN + wrapping_bytes(kV4), uint64_t{0}) == 0 &&
+        call<BPF_FUNC_skb_change_tail>(skb_, ETH_HLEN + wrapping_bytes(kV4) + plan.packet.size,
+                                       uint64_t{0}) == 0 &&
         write_headers<kV4>(plan, hop)) {
       call<BPF_FUNC_clone_redirect>(skb_, hop.leaves_by, uint64_t{0});
     }
@@ -352,8 +355,10 @@ BPF_PROGRAM("socket") int steering(__sk_buff* skb) {
 BPF_PROGRAM("tc") int probing(__sk_buff* skb) {
   TunnelProbe probe;
   if (call<BPF_FUNC_skb_load_bytes>(skb, ETH_HLEN, &probe, sizeof(probe)) != 0) return TC_ACT_SHOT;
-  const Plan plan{
-      .from = source.find(probe.thread), .tunnel = {probe.to, probe.header}, .recent = recent_readings()};
+  const Plan plan{.packet = {.size = probe.padding},
+                  .from = source.find(probe.thread),
+                  .tunnel = {probe.to, probe.header},
+                  .recent = recent_readings()};
   Headers* head = scratch.find(0);
   if (plan.from == nullptr || plan.recent == nullptr || head == nullptr) return TC_ACT_SHOT;
   AtDevice hook(skb, *head);

@@ -147,10 +147,11 @@ constexpr uint32_t kNoSocketsNumber = 1;
 // Both the agent and the kernel read and write this in place.
 struct HostState {
   uint32_t has_targets = 0;
-  uint32_t news = 0;          // How many FlowNews there have been.
-  uint32_t sockets_met = 0;   // The number of the newest: see own_sockets.h.
-  uint32_t agent_at_s = 0;    // When the agent last looked at the network.
-  uint32_t routed_marks = 0;  // The bits of a mark that the host's routing rules look for.
+  uint32_t news = 0;            // How many FlowNews there have been.
+  uint32_t sockets_met = 0;     // The number of the newest: see own_sockets.h.
+  uint32_t agent_at_s = 0;      // When the agent last looked at the network.
+  uint32_t marks_of_rules = 0;  // The bits of a mark that the host's routing rules look for.
+  uint32_t routed_marks = 0;    // The same, if the host forwards.
 };
 
 // The TTL of a datagram whose source the agent's routing rule has chosen.

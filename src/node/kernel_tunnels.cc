@@ -43,9 +43,9 @@ void KernelTunnels::serve(LentRoutes& routes, FloodGuard& guard, Time now) {
 
 void KernelTunnels::find_memory() {
   memory_ = programs_.memory_of(thread_);
-  memory_.probe = [this, program = programs_.object().program("probing")](const Endpoint& to,
-                                                                          const TunnelHeader& header) {
-    const TunnelProbe probe{header, to, device_, thread_};
+  memory_.probe = [this, program = programs_.object().program("probing")](
+                      const Endpoint& to, const TunnelHeader& header, uint32_t padding) {
+    const TunnelProbe probe{header, to, device_, thread_, padding};
     run_tc_program(program, to.address.is_v4(), {reinterpret_cast<const uint8_t*>(&probe), sizeof(probe)});
   };
   memory_.source->ports = ports_.emplace(own_).ports();

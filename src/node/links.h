@@ -70,10 +70,11 @@ class AgentLink : public Link {
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
   // At every tick, and before a successor first uses them.
   virtual void grow_kernel_holds(Time /*now*/) {}
-  virtual bool reaches(const IpAddress& /*player*/) { return true; }
+  virtual ReplyRoute reply_route(const Flow& /*flow*/) { return ReplyRoute::kFound; }
   virtual bool routes_by_player() { return false; }
   // While they do, the link has Linux check the gateway.
   virtual void set_replies_seem_lost(bool /*seem_lost*/) {}
+  virtual bool has_dropped(const Flow& /*flow*/) { return false; }
   virtual std::vector<Flow> take_unreached_flows() { return {}; }
   // A batch without the packets that may be for the host's other clients. Those for players come again.
   virtual std::span<const MutableBytes> sure_replies(std::span<const MutableBytes> packets,

@@ -55,6 +55,15 @@ struct Numbers {  // Of a TCP packet with an ACK. They tell the tuple's connecti
   uint32_t ack;
 };
 
+// The anycast addresses whose replies a host cannot get out. Several may share a bit, so this only steers.
+using AddressBits = uint32_t;
+inline AddressBits bit_of(const IpAddress& anycast) {
+  constexpr uint32_t kBits = 28;  // They take four bytes on the wire.
+  uint32_t rest = 0;
+  for (const uint8_t byte : anycast.bytes) rest = (rest * 257 + byte) % kBits;
+  return 1U << rest;
+}
+
 enum class Refusal : uint8_t {
   kNoBackend,
   kTableFull,

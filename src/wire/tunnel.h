@@ -1,5 +1,6 @@
 // What a forwarder's kernel sends in place of a sealed datagram with a Data message. It goes to the same
-// address and port as those, and has no UDP checksum. One with no packet only tries its source port.
+// address and port as those, and has no UDP checksum. One with no hold only tries its source port, and may
+// have zeros in place of a packet.
 //
 //   0 kTunnelMarker   1 channel   2 sender's site   3 DSCP (these three only for those who watch the network)
 //   4 sender (32 bits)   8 hold id (32)   12 token (64)   20 round (16)   22 follows_sealed (1),

@@ -31,8 +31,8 @@ class LentRoutesTest : public testing::Test {
         {{&memory.control},
          memory.hosts,
          &memory.source,
-         [this](const Endpoint& to, const TunnelHeader& header) {
-           header.write(tries_.emplace_back(to, TunnelHeader::kBytes).second.data());
+         [this](const Endpoint& to, const TunnelHeader& header, uint32_t padding) {
+           header.write(tries_.emplace_back(to, TunnelHeader::kBytes + padding).second.data());
          }});
     fabric_.forwarder(1).lent_routes()->move_to({memory.routes});
   }
@@ -40,6 +40,7 @@ class LentRoutesTest : public testing::Test {
   static uint16_t port_of(const Owned& datagram) { return TunnelHeader::read(datagram.data()).port; }
   bool arrives(const Owned& datagram) {
     const uint16_t port = port_of(datagram);
+    if ((narrow_ >> port & 1) != 0 && datagram.size() > 1000) return false;
     return (broken_ >> port & 1) == 0 && ((lossy_ >> port & 1) == 0 || ++carried_[port] % 10 != 0);
   }
 
@@ -110,11 +111,24 @@ class LentRoutesTest : public testing::Test {
   uint32_t host_ = 4;
   std::vector<std::pair<Endpoint, Owned>> tries_;
   PortSet broken_ = 0;
+  PortSet narrow_ = 0;
   PortSet lossy_ = 0;  // These lose every tenth tunnel.
   std::array<int, kTunnelPorts> carried_{};
   bool card_drops_ = false;
   int lost_ = 0;
 };
+
+TEST_F(LentRoutesTest, APortThatTurnsNarrowRestsUntilItIsWideAgain) {
+  const std::optional<uint16_t> own = play(4s);
+  ASSERT_GT(own, 0);
+  narrow_ = UINT16_MAX;
+  EXPECT_EQ(play(6s), own) << "port 0 is no better";
+  narrow_ = UINT16_MAX - 1;
+  EXPECT_EQ(play(6s), 0);
+  narrow_ = 0;
+  EXPECT_EQ(play(9s), own);
+  EXPECT_EQ(lost_, 0);
+}
 
 TEST_F(LentRoutesTest, AnAgentTakesWhatTheKernelTunnelsOnlyWithItsToken) {
   const Owned genuine = tunnel(flow_).value();

@@ -76,6 +76,7 @@ SECOND_GATEWAY = {
     "objects": """ip nexthop add id 1 via 198.19.9.1 dev eth1; ip nexthop add id 2 via 198.18.0.1 dev eth0
         ip nexthop add id 3 group 1/2; ip route replace default nhid 3""",
 }
+SECOND_GATEWAY["resilient"] = SECOND_GATEWAY["objects"].replace("1/2", "1/2 type resilient buckets 64")
 
 
 @pytest.mark.parametrize("way", SECOND_GATEWAY)
@@ -101,34 +102,40 @@ def test_a_silent_gateway_is_gone_round_beside_a_sound_one(lab: Lab, way: str) -
     assert_served(lab, [AF_INET])
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/the-usual-route.md")
-def test_known_issue_so_is_one_of_ipv6(lab: Lab) -> None:
+def test_so_is_one_of_ipv6_until_it_answers_again(lab: Lab) -> None:
+    def has_detour() -> bool:
+        return "lookup 7102" in shell(lab, HOST, "ip -6 rule")
+
     route_players_by_a_second_card(lab)
     script = """sysctl -q net.ipv6.fib_multipath_hash_policy=1 net.ipv6.conf.all.forwarding=1
         ip route replace default via 198.18.0.1
         ip -6 route replace default nexthop via fd09::1 nexthop via fd00::1"""
     shell(lab, HOST, script)
     with contextlib.ExitStack() as stack:
-        flows = [stack.enter_context(players(lab, families=[AF_INET6]))[1] for _ in range(24)]
+        pairs = [stack.enter_context(players(lab, families=[AF_INET6])) for _ in range(24)]
         shell(lab, "router", SILENT_GATEWAY)
-        wait_until(lambda: "fd09::1 does not answer" in fault(lab), "the host closes", patience_s=10)
-        for udp in flows:
-            udp.settimeout(2)
-            with served_or_refused():
-                exchange(udp)
+        wait_until(has_detour, "the agent goes round it", patience_s=10)
+        let_nodes_look()
+        for tcp, udp in pairs:
+            exchange(tcp)
+            exchange(udp)
+    assert fault(lab) == ""
+    shell(lab, "router", "ip link set second arp on; ip address add fd09::1/64 dev second nodad")
+    wait_until(lambda: not has_detour(), "the detour ends")
+    assert_served(lab, [AF_INET6])
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/the-usual-route.md")
-def test_known_issue_so_is_one_of_a_resilient_group(lab: Lab) -> None:
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/gateway-detour.md")
+def test_known_issue_so_is_one_in_another_table(lab: Lab) -> None:
     route_players_by_a_second_card(lab)
-    group = SECOND_GATEWAY["objects"].replace("group 1/2", "group 1/2 type resilient buckets 64")
-    script = "sysctl -q net.ipv4.fib_multipath_hash_policy=1; ip -6 route replace default via fd00::1"
-    shell(lab, HOST, f"{script}; {group}")
+    script = f"""sysctl -q net.ipv4.fib_multipath_hash_policy=1; ip -6 route replace default via fd00::1
+        {SECOND_GATEWAY["resilient"]} table 9; ip rule add from {lab.vips[AF_INET]} table 9"""
+    shell(lab, HOST, script)
     with contextlib.ExitStack() as stack:
-        flows = [stack.enter_context(players(lab, families=[AF_INET]))[1] for _ in range(24)]
+        pairs = [stack.enter_context(players(lab, families=[AF_INET])) for _ in range(24)]
         shell(lab, "router", SILENT_GATEWAY)
         time.sleep(6)
-        for udp in flows:
+        for _, udp in pairs:
             udp.settimeout(2)
             with served_or_refused():
                 exchange(udp)

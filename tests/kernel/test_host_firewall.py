@@ -214,8 +214,7 @@ def test_a_firewall_before_a_tcp_connections_first_bytes_is_noticed(lab: Lab) ->
                 raise SilenceError
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/unanswered-syns.md")
-def test_known_issue_it_is_noticed_in_time_though_the_client_resends_seldom(lab: Lab) -> None:
+def test_it_is_noticed_in_time_though_the_client_resends_seldom(lab: Lab) -> None:
     """After 0.7 s, and after 2.1 s. A slow handshake adds to both, and the first must stay under 1 s."""
     route = shell(lab, "client", "ip route show default").strip().replace("default", lab.vips[AF_INET])
     shell(lab, "client", f"ip route add {route} rto_min 700ms; sysctl -q net.ipv4.tcp_early_retrans=0")

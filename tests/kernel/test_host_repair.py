@@ -53,11 +53,21 @@ MEDDLING = {
 
 @pytest.mark.parametrize("script", MEDDLING.values(), ids=MEDDLING.keys())
 def test_the_agent_restores_what_another_program_undoes(lab, script):
+    def serves_newcomers() -> bool:
+        try:
+            with players(lab) as new:
+                assert_go_on(new)
+        except ConnectionRefusedError:
+            # That leaves the host with no route for a moment. An agent that looks just then rightly closes.
+            if script != MEDDLING["rules-flushed"]:
+                raise
+            return False
+        return True
+
     with players(lab) as old:
         shell(lab, script)
         assert_go_on(old)
-        with players(lab) as new:
-            assert_go_on(new)
+        wait_until(serves_newcomers, "new players are served", patience_s=2)
     assert agent_status(lab)["ready"]
 
 

@@ -7,8 +7,9 @@ from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
-from harness import Lab, wait_until
+from harness import ECHO_PORT, Lab, wait_until
 from one_host import (
+    HOST,
     SilenceError,
     add_setting,
     assert_refused,
@@ -21,6 +22,7 @@ from one_host import (
     restart_agent,
     served_or_refused,
 )
+from running_clock import Stopwatch
 from source_checks import at_switch
 
 
@@ -78,6 +80,19 @@ def test_players_that_hear_the_host_keep_it_open_though_its_probes_are_filtered(
                 exchange(player)
             assert fault(lab) == ""
             time.sleep(0.1)
+
+
+@pytest.mark.parametrize("family", [AF_INET, AF_INET6])
+def test_a_tcp_client_is_refused_behind_a_check_that_no_probe_finds(lab: Lab, family: int) -> None:
+    rule = f"{'ip' if family == AF_INET else 'ip6'} saddr {lab.vips[family]} meta l4proto tcp drop"
+    with at_switch(lab, [HOST], rule), lab.open(family) as tcp:
+        tcp.settimeout(10)
+        stopwatch = Stopwatch()
+        with pytest.raises(ConnectionRefusedError):
+            tcp.connect((lab.vips[family], ECHO_PORT))
+        assert stopwatch.running_s <= 2
+    assert fault(lab) == ""
+    assert_served(lab)
 
 
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="journal/source-checks.md")

@@ -7,10 +7,10 @@ import itertools
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
-from socket import AF_INET, IPPROTO_IP, SOCK_DGRAM, socket
+from socket import AF_INET, IPPROTO_IP, SO_MARK, SOCK_DGRAM, SOL_SOCKET, socket
 
 import pytest
-from harms import EndedError, nobody_ended
+from harms import nobody_ended
 from harness import ECHO_PORT, PROGRAM, SMALLEST_TOPOLOGY, Lab, let_nodes_look, wait_until
 from one_host import (
     HOST,
@@ -117,12 +117,39 @@ def demand_answers(lab: Lab, address: str, patience_s: float = 2) -> None:
             exchange(player)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
-def test_known_issue_a_player_in_a_blackhole_is_answered_though_the_host_routes_by_marks(lab: Lab) -> None:
-    shell(lab, HOST, "ip route add default via 198.18.0.1 table 9; ip rule add fwmark 9 table 9")
+def test_a_player_in_a_blackhole_is_answered_though_the_host_routes_by_marks(lab: Lab) -> None:
+    route_by_marks(lab)
     shell(lab, HOST, "ip route add blackhole 203.0.113.128/25")
     let_nodes_look()
     demand_answers(lab, "203.0.113.130")
+
+
+def route_by_marks(lab: Lab) -> None:
+    shell(lab, HOST, "ip route add default via 198.18.0.1 table 9; ip rule add fwmark 9 table 9")
+
+
+def test_one_whose_servers_mark_leads_round_the_blackhole_goes_on(lab: Lab) -> None:
+    route_by_marks(lab)
+    shell(lab, HOST, "ip route add blackhole 203.0.113.128/25")
+    let_nodes_look()
+    with lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server, player_at(lab, "203.0.113.130") as player:
+        server.setsockopt(SOL_SOCKET, SO_MARK, 9)
+        server.bind((lab.vips[AF_INET], OWN_PORT))
+        player.connect(server.getsockname())
+        for _ in turns(2, every_s=0.4):
+            player.send(b"move")
+            server.sendto(*server.recvfrom(9))
+            assert player.recv(9) == b"move"
+
+
+@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
+def test_known_issue_a_later_blackhole_ends_a_flow_though_the_host_routes_by_marks(lab: Lab) -> None:
+    route_by_marks(lab)
+    with player_at(lab, "203.0.113.130") as player:
+        exchange(player)
+        shell(lab, HOST, "ip route add blackhole 203.0.113.128/25")
+        with served_or_refused():
+            exchange(player)
 
 
 def ban_at_first_address(lab: Lab, player: str) -> str:
@@ -135,8 +162,7 @@ def ban_at_first_address(lab: Lab, player: str) -> str:
     return new
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
-def test_known_issue_a_player_who_is_banned_at_one_address_is_answered(lab: Lab) -> None:
+def test_a_player_who_is_banned_at_one_address_is_answered(lab: Lab) -> None:
     ban_at_first_address(lab, "203.0.113.130")
     demand_answers(lab, "203.0.113.130")
 
@@ -169,8 +195,7 @@ def test_a_filtered_address_leaves_the_hosts_other_addresses_open(lab: Lab) -> N
             player.connect((new, ECHO_PORT))
 
 
-@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues/one-filtered-address.toml")
-def test_known_issue_the_players_of_a_filtered_address_go_to_another_host(lab: Lab) -> None:
+def test_the_players_of_a_filtered_address_go_to_another_host(lab: Lab) -> None:
     lab.do("backend_add", site=1, count=1)
     wait_until(lambda: lab.forwarder_statuses(0)[0]["hosts_accepting"] == 2, "another host")
     lab.serve_echo([(1, 1)])
@@ -213,8 +238,7 @@ def test_all_are_served_if_one_of_two_exits_is_behind_a_source_check(tmp_path: P
                         exchange(player)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/most-exits-filtered.toml")
-def test_known_issue_a_filtered_exit_is_left_though_only_one_site_is_sound(tmp_path: Path) -> None:
+def test_a_filtered_exit_is_left_though_only_one_site_is_sound(tmp_path: Path) -> None:
     with (
         one_host_lab(tmp_path, SMALLEST_TOPOLOGY + 'replies = "forwarder"') as lab,
         at_switch(lab, ["forwarder 1 0", "forwarder 2 0"], no_anycast_source(lab)),
@@ -223,8 +247,7 @@ def test_known_issue_a_filtered_exit_is_left_though_only_one_site_is_sound(tmp_p
         demand_answers(lab, "203.0.113.100", patience_s=0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/narrow-ecmp-member.toml")
-def test_known_issue_long_packets_leave_a_narrow_member_of_an_ecmp_group(lab: Lab) -> None:
+def test_long_packets_leave_a_narrow_member_of_an_ecmp_group(lab: Lab) -> None:
     """The member has the tunnels' source ports, and not that of the forwarder's socket."""
     forwarder = lab.info["forwarders"][0]
     own = ", ".join({lab.fabric_port(forwarder, key) for key in ("address", "wan_address")})

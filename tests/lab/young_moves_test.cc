@@ -226,7 +226,6 @@ class YoungMoves : AgentPorts {
   void send_datagram(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   bool reserve_table(Bytes /*part*/) override { return true; }
   const HoldMemory* kernel_holds() override { return nullptr; }
-  bool reaches(const IpAddress& /*player*/) override { return true; }
   bool loses_packets_unseen() override { return false; }
   bool routes_by_player() override { return false; }
   std::vector<Flow> take_unreached_flows() override { return {}; }

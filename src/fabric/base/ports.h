@@ -14,6 +14,8 @@ using ServerNumber = uint8_t;
 constexpr ServerNumber kServerAsAsked = 0;  // Its packets keep their destination.
 constexpr ServerNumber kServerNumbers = 64;
 
+enum class ReplyRoute : uint8_t { kFound, kOnlyIfMarked, kNone };
+
 class Ports {
  public:
   virtual ~Ports() = default;
@@ -58,11 +60,13 @@ class AgentPorts : public Ports {
   // Whether the way to the servers has a queue that the agent cannot see, such as another process's socket.
   virtual bool loses_packets_unseen() = 0;
   // Whether the host has a route for its replies.
-  virtual bool reaches(const IpAddress& player) = 0;
+  virtual ReplyRoute reply_route(const Flow& /*flow*/) { return ReplyRoute::kFound; }
   // Whether it lacks a default route, so that any player's route may go with no fault of the host's.
   virtual bool routes_by_player() = 0;
   // The flows whose packets the host has been found to drop, since the last call.
   virtual std::vector<Flow> take_unreached_flows() = 0;
+  // Whether its firewall has dropped this TCP connection's last segment.
+  virtual bool has_dropped(const Flow& /*flow*/) { return false; }
   // Whether this UDP flow's last datagram has met a closed port. Each is told of once.
   virtual bool take_no_socket(const Flow& flow) = 0;
 

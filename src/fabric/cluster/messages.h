@@ -72,6 +72,7 @@ struct Beat {
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
   Strain strain;
+  AddressBits filtered;
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
   EtcdRevision ready;     // Every living node is ready for this one.
@@ -86,6 +87,7 @@ struct Exception {  // A node that is not simply alive and open.
   bool retired;   // It stays dead, though later lists may leave it out.
   bool echoes;    // Its kernel answers a monitor, which may never have heard its agent.
   bool relieved;  // It is starved, and its peers have time for its duties.
+  AddressBits filtered;
 
   bool operator==(const Exception&) const = default;
 };

@@ -96,6 +96,7 @@ void GateDelivery::drop_blocked(Hold& hold, const Packet& packet) {
 void GateDelivery::pass(const Peer& from, Hold& hold, const Packet& packet, bool ends_handshake) {
   if (ends_handshake) {
     node_.counters.add(Counter::kOpened);
+    tcp_.unanswered_syns.on_handshake(hold);
     tcp_.young_clients.on_handshake(hold, packet);
   }
   const bool hides_loss = tcp_.young_clients.on_client_packet(hold, packet, from.info.id);
@@ -143,15 +144,20 @@ void GateDelivery::on_named_data(Peer& from, const msg::NamedData& data) {
 // It may have been sent by anybody who has seen the flow, so it does not show that the forwarder lives.
 void GateDelivery::on_tunnelled(Bytes datagram) {
   const TunnelHeader header = TunnelHeader::read(datagram.data());
-  const Packet packet = parse_packet(datagram.subspan(TunnelHeader::kBytes), Direction::kToServer);
-  const bool only_tries_port = datagram.size() == TunnelHeader::kBytes;
+  const Bytes inside = datagram.subspan(TunnelHeader::kBytes);
+  const bool only_tries_port = inside.empty() || header.hold == HoldId::kNone;
+  const Packet packet = parse_packet(only_tries_port ? inside.first(0) : inside, Direction::kToServer);
   if ((packet.kind > PacketKind::kUdp && !only_tries_port) ||
       !node_.transport.tokens().accepts(header, packet.flow, node_.self.id))
     return node_.counters.add(Counter::kDatagramUnauthenticated);
-  lent_.heard_ports(header.from, header.round).note(header);
-  if (only_tries_port) return;
+  const bool tries_width = only_tries_port && !inside.empty();
+  if (!tries_width) lent_.heard_ports(header.from, header.round).note(header);
+  if (inside.empty()) return;
   Peer* from = node_.peers.find(header.from);
   if (from == nullptr) return node_.counters.add(Counter::kDatagramRetiredSender);
+  if (tries_width)
+    return node_.transport.send(
+        *from, msg::PortsHeard{.wide = static_cast<PortSet>(1U << header.port % kTunnelPorts)});
   on_data(*from, {header.hold, with_finished_checksum(packet, mended_)});
 }
 
@@ -203,7 +209,7 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   if (tcp_.brake.holds_back(hold, reply)) return false;
   const bool was_open = hold.open();
   const Isns before = hold.isns();
-  tcp_.unanswered_syns.on_server_packet(hold);
+  tcp_.unanswered_syns.on_server_packet(hold, reply);
   const uint32_t acked = hold.client_acked;
   hold.on_server_packet(reply, to_seconds(node_.now()));
   if (hold.client_acked != acked) hold.count_acks(1, node_.now());

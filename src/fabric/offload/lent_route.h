@@ -64,6 +64,7 @@ struct TunnelProbe {
   Endpoint to;
   uint32_t device;  // It is routed as if it had come by this one.
   uint32_t thread;
+  uint32_t padding;
 };
 
 struct Tunnel {

@@ -133,6 +133,7 @@ void LentRoutes::review(Peer& peer, Host& host) {
   // others.
   if (!is_direct && node_.transport.paths().broken(peer)) host.is_wanted = true;
   check_ports(peer, host, lent);
+  if (is_direct) try_widths(peer, host.widths, lent);
   if (is_direct && host.losses)
     fill_trials(peer, host.losses->on_trial(node_.now()) & lent.heard_ports, lent);
 }
@@ -169,28 +170,44 @@ void LentRoutes::fill_trials(const Peer& peer, PortSet ports, LentHost& lent) {
   }
 }
 
+TunnelHeader LentRoutes::probe_for(const Peer& peer, const LentHost& lent, uint16_t port) const {
+  return {.from = node_.self.id,
+          .token = node_.transport.tokens().make({}, node_.self.id, peer.info.id, HoldId::kNone),
+          .round = lent.round,
+          .port = port,
+          .is_counted = true};
+}
+
 void LentRoutes::try_port(const Peer& peer, LentHost& lent, uint16_t port) const {
-  const TunnelHeader header{
-      .from = node_.self.id,
-      .token = node_.transport.tokens().make({}, node_.self.id, peer.info.id, HoldId::kNone),
-      .round = lent.round,
-      .port = port,
-      .is_counted = true};
-  memory_.probe(lent.endpoint, header);
+  const TunnelHeader header = probe_for(peer, lent, port);
+  memory_.probe(lent.endpoint, header, 0);
   lent.note_port(header);
+}
+
+void LentRoutes::try_widths(const Peer& peer, PortWidths& widths, const LentHost& lent) {
+  const PortSet ports = widths.due(node_.now());
+  if (ports == 0 || !long_tunnels_.open(node_.now())) return;
+  long_tunnels_.spend(node_.now(), std::popcount(ports));
+  const auto padding = static_cast<uint32_t>(node_.transport.largest_packet());
+  for (uint16_t port = 0; port < kTunnelPorts; ++port) {
+    if ((ports >> port & 1) != 0) memory_.probe(lent.endpoint, probe_for(peer, lent, port), padding);
+  }
+  widths.on_tried(ports, node_.now() + node_.peers.round_trip(peer) + kRound);
 }
 
 void LentRoutes::on_ports_heard(Peer& from, const msg::PortsHeard& answer) {
   const auto found = hosts_.find(from.info.id);
   if (!in_use() || found == hosts_.end()) return;
   Host& host = found->second;
+  if (answer.wide != 0) return host.widths.on_heard(answer.wide);
   PortSet& ports = memory_.hosts[LentHost::place_of(host.tag)].heard_ports;
   const PortSet used = answer.sent.ports();
   const PortSet heard = used & answer.heard.ports();
   // The others were only tried. An agent that is overloaded must not be given the kernel's packets as well.
   const PortSet carried = answer.is_overloaded ? 0 : used & ports;
   if (carried != 0) judge_losses(from, host, answer, carried);
-  const PortSet resting = host.losses ? host.losses->resting(node_.now()) : 0;
+  host.widths.on_used(carried, carried & answer.sent.ports(answer.heard), node_.now());
+  const PortSet resting = host.widths.narrow() | (host.losses ? host.losses->resting(node_.now()) : 0);
   // What has broken one port may have broken those that were not in use.
   store_once<PortSet>(ports, ((carried & ~heard) != 0 ? heard : ports | heard) & ~resting);
   if ((used & 1) != 0 && !answer.is_overloaded) host.is_unheard = (heard & 1) == 0;

@@ -6,6 +6,7 @@
 #include "fabric/node.h"
 #include "fabric/offload/lent_route.h"
 #include "fabric/offload/port_losses.h"
+#include "fabric/offload/port_widths.h"
 
 namespace ff {
 
@@ -14,7 +15,7 @@ struct RouteMemory {
   SharedSlots<LentRoute> routes;
   std::span<LentHost> hosts;
   TunnelSource* source = nullptr;  // It has its ports.
-  std::function<void(const Endpoint& to, const TunnelHeader& header)> probe;
+  std::function<void(const Endpoint& to, const TunnelHeader& header, uint32_t padding)> probe;
   KernelRules rules{};  // Only one of a process's forwarders has them.
 };
 
@@ -62,6 +63,7 @@ class LentRoutes {
     Time card_rests_until{};
     Duration card_rest{};
     std::unique_ptr<PortLosses> losses;  // Null while no tunnel is lost.
+    PortWidths widths{};
   };
 
   // 0 if there is no place for it.
@@ -69,6 +71,8 @@ class LentRoutes {
   void review(Peer& peer, Host& host);
   void check_ports(Peer& peer, Host& host, LentHost& lent);
   void try_port(const Peer& peer, LentHost& lent, uint16_t port) const;
+  void try_widths(const Peer& peer, PortWidths& widths, const LentHost& lent);
+  TunnelHeader probe_for(const Peer& peer, const LentHost& lent, uint16_t port) const;
   void fill_trials(const Peer& peer, PortSet ports, LentHost& lent);
   void judge_losses(Peer& peer, Host& host, const msg::PortsHeard& answer, PortSet carried);
   void judge_card(Host& host, bool was_heard) const;
@@ -85,6 +89,7 @@ class LentRoutes {
   Time review_at_{};
   Time busy_at_{};
   TokenBucket trial_tunnels_{200, 1000};
+  TokenBucket long_tunnels_{100, 200};
 };
 
 }  // namespace ff

@@ -14,6 +14,7 @@ struct PortsHeard {
   PortCounts sent;
   PortCounts heard;
   bool is_overloaded;  // The agent may have dropped the others itself.
+  PortSet wide;        // If any, it says only that a padded tunnel has come by these.
 };
 
 }  // namespace ff::msg

@@ -90,6 +90,7 @@ void PeerHealth::apply_exceptions() {
                      (peer->departed || exception.retired);
     peer->contact = peer->departed ? Contact::kDead : exception.contact;
     peer->closed = exception.closed;
+    peer->filtered = exception.filtered;
     peer->deaf = exception.deaf;
     peer->weightless = exception.weightless;
     peer->echoes = exception.echoes;
@@ -199,6 +200,11 @@ bool PeerHealth::accepts(NodeId host, ServiceId service) const {
   if (peer->excepted) return peer->contact <= Contact::kRelayed && (peer->closed >> service & 1) == 0;
   // A host that its own site's monitors do not know yet may not have started.
   return !has_view() || registered_at(host) <= sites_[peer->info.site].view.covers;
+}
+
+bool PeerHealth::may_be_filtered(NodeId host, const IpAddress& anycast) const {
+  const Peer* peer = addresses_.find(host);
+  return peer != nullptr && peer->excepted && (peer->filtered & msg::bit_of(anycast)) != 0;
 }
 
 bool PeerHealth::may_be_retired(NodeId host) const {

@@ -94,6 +94,7 @@ class PeerHealth {
     const Peer* peer = exceptions_.empty() ? nullptr : addresses_.find(id);
     return peer != nullptr && peer->is_relieved();
   }
+  bool may_be_filtered(NodeId host, const IpAddress& anycast) const;
   bool takes_only_claims(const Peer& host) const { return host.excepted && host.weightless && alive(host); }
   // Its site has just come back, and may have retired it in a membership that has yet to reach us.
   bool may_be_retired(NodeId host) const;

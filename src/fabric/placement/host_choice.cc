@@ -64,11 +64,16 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
                ? pick_nearest(node, ingress, *service, hash, usable, lane)
                : node.peers.membership()->pick_host(*service, hash, usable, lane, anchor);
   };
+  const auto answers = [&](NodeId host) {
+    return accepts(host) && !node.peers.may_be_filtered(host, key.flow.service.address);
+  };
   const NodeId sure = pick([&](NodeId host) {
-    return accepts(host) && !doubtful(host) && !node.peers.is_relieved(host) &&
+    return answers(host) && !doubtful(host) && !node.peers.is_relieved(host) &&
            !node.peers.is_hard_to_reach(host, ingress);
   });
-  return sure != NodeId::kNone ? sure : pick(accepts);
+  if (sure != NodeId::kNone) return sure;
+  const NodeId able = pick(answers);
+  return able != NodeId::kNone ? able : pick(accepts);
 }
 
 }  // namespace ff

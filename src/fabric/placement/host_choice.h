@@ -15,7 +15,7 @@ bool is_placed_nearby(const Node& node, const Flow& flow);
 
 // The host that has claimed the port, or else the one `known` to have the client's address. Otherwise by
 // weight, as the service's settings say, and if it can among those of the ingress's lane that are not
-// `doubtful`. kNone if the claim's host is silent, or no host accepts.
+// `doubtful` and can send from the flow's address. kNone if the claim's host is silent, or no host accepts.
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known,
                    absl::FunctionRef<bool(NodeId)> doubtful);
 

@@ -34,12 +34,17 @@ void LostRoutes::look_at(Hold& hold) {
   const Time found = node_.now() - (sender_.has_no_exit() ? kFailureKnownWithin : 0s);
   const Time since = known != last_lap_.end() ? known->second : found;
   const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
-  if (!rests && ports_.reaches(hold.flow.client.address) && !replies_.has_lost_replies_of(hold) &&
-      !sender_.has_no_exit())
-    return;
+  if (!rests && has_route(hold) && !replies_.has_lost_replies_of(hold) && !sender_.has_no_exit()) return;
   const bool is_due = node_.now() - since > kOutageAllowed || replies_.has_lost_all_replies_of(hold);
   this_lap_[hold.id] = is_due ? Time{} : since;
   if (is_due && !rests) end(hold);
+}
+
+// The agent cannot know a server's mark. But a reply gets to it only if Linux has found a route.
+bool LostRoutes::has_route(const Hold& hold) {
+  const ReplyRoute reach = ports_.reply_route(hold.flow);
+  if (reach != ReplyRoute::kOnlyIfMarked) return reach == ReplyRoute::kFound;
+  return hold.flow.is_tcp() || !hold.unconfirmed() || hold.udp.replied_at != Seconds{};
 }
 
 // A UDP flow keeps its hold, or a client that goes on sending would reach another server.

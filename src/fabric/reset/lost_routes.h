@@ -25,7 +25,7 @@ class LostRoutes {
   // If not, the round gets no answer, and its ingress refuses the player.
   bool can_answer(const Flow& flow) {
     replies_.on_newcomer(flow);
-    return ports_.reaches(flow.client.address) && !replies_.refuses(flow) && !sender_.has_no_exit();
+    return ports_.reply_route(flow) != ReplyRoute::kNone && !replies_.refuses(flow) && !sender_.has_no_exit();
   }
   // It looks only while the host's network has a fault, or its routes leave some networks out.
   Time tick(bool has_fault);
@@ -34,6 +34,7 @@ class LostRoutes {
   using Outages = absl::flat_hash_map<HoldId, Time>;
 
   void look_at(Hold& hold);
+  bool has_route(const Hold& hold);
   void end(Hold& hold);
 
   Node& node_;

@@ -23,7 +23,9 @@ class DeafServers {
 
   // Both before the hold follows the packet.
   void on_client_packet(const Hold& hold, const Packet& packet) {
-    if (window::client_resends(hold, packet)) suspect(hold);
+    if (!window::client_resends(hold, packet)) return;
+    suspect(hold);
+    keep_if_first(hold, packet);
   }
   void on_server_packet(const Hold& hold, const Packet& packet) {
     if (!waits_.empty() && is_bare_ack(packet)) waits_.erase(hold.id);
@@ -38,7 +40,10 @@ class DeafServers {
   // Silence proves nothing unless the host `is_in_order`.
   void tick(bool is_in_order, Abort abort);
   // An answer may have been missed. The next resend raises the suspicion anew.
-  void forget_all() { waits_.clear(); }
+  void forget_all() {
+    waits_.clear();
+    first_segments_.clear();
+  }
 
  private:
   struct Wait {
@@ -52,6 +57,17 @@ class DeafServers {
     bool resend_failed = false;  // And a whole look has passed since.
   };
 
+  // A server that must not be asked is given its client's resend again, so that the host's verdict on it does
+  // not wait for the client's back-off.
+  struct FirstSegment {
+    Flow flow;
+    std::vector<uint8_t> bytes;
+    Time since;
+  };
+
+  void keep_if_first(const Hold& hold, const Packet& resend);
+  bool repeats(HoldId id, const FirstSegment& segment);
+  Hold* find(HoldId id, const Flow& flow) const;
   void suspect(const Hold& hold);
   void reset(Hold& hold, Abort abort);
   bool goes_on(HoldId id, Wait& wait, Abort abort);
@@ -61,6 +77,7 @@ class DeafServers {
   const LentHolds& lent_;
   const TcpEnds& ends_;
   absl::btree_map<HoldId, Wait> waits_;
+  absl::btree_map<HoldId, FirstSegment> first_segments_;
   Time looked_at_{};
 };
 

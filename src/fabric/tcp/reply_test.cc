@@ -118,37 +118,41 @@ void ReplyTest::start_trial(Test& test) {
   test.due = now + kBetweenCalmTrials;
   const bool is_doubted = test.unheard_since != Time::max();
   test.turn += is_doubted ? 1 : 0;
+  Peer* exit = test.exit != NodeId::kNone ? node_.peers.find(test.exit) : nullptr;
+  const SiteId own_site = exit != nullptr ? exit->info.site : node_.self.site;
   absl::InlinedVector<SiteId, kMaxSites> far_sites;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    if (site != node_.self.site && node_.peers.site_alive(site)) far_sites.push_back(site);
+    if (site != own_site && node_.peers.site_alive(site)) far_sites.push_back(site);
   }
   if (far_sites.empty()) return;
   std::ranges::rotate(far_sites, far_sites.begin() + static_cast<ptrdiff_t>(test.turn % far_sites.size()));
   Peer* witness = forwarder_in(far_sites.front(), test.turn / far_sites.size());
-  Peer* exit = test.exit != NodeId::kNone ? node_.peers.find(test.exit) : nullptr;
   if (witness == nullptr || (test.exit != NodeId::kNone && exit == nullptr)) return;
 
   ++last_trial_;
   trials_[last_trial_ % trials_.size()] = {last_trial_, static_cast<size_t>(&test - tests_.data()), now};
   for (int copies = is_doubted ? kCopiesOfAProbe : 1; copies > 0; --copies)
     send(kAnycast, test.source, witness->info.wan_address, exit);
-  if (is_doubted) send_controls(test, *witness, far_sites);
+  if (is_doubted) send_controls(test, own_site, *witness, far_sites);
   test.unheard_since = std::min(test.unheard_since, now);
   if (exit == nullptr) silent_since_ = std::min(silent_since_, now);
   if (now - std::max(test.unheard_since, test.missed_at) < kHurryLasts)
     test.due = now + kBetweenTrials + (is_doubted ? Duration{} : node_.peers.round_trip(*witness));
 }
 
-void ReplyTest::send_controls(const Test& test, Peer& witness, std::span<const SiteId> far_sites) {
+void ReplyTest::send_controls(const Test& test, SiteId own_site, Peer& witness,
+                              std::span<const SiteId> far_sites) {
   const Endpoint& there = witness.info.wan_address;
   send(kOwnAddress, node_.self.address, there);
-  Peer* neighbour = forwarder_in(node_.self.site, test.turn);
+  Peer* neighbour = forwarder_in(own_site, test.turn);
   if (neighbour == nullptr) return;
   send(kNeighbour, test.source, there, neighbour);
   Peer* third = far_sites.size() > 1 ? forwarder_in(far_sites[1], test.turn) : nullptr;
   if (third == nullptr) return;
   send(kThirdSite, test.source, there, third);
   send(kInward, test.source, neighbour->info.wan_address, &witness);
+  // The witness may be behind a check itself. This shows less, but enough to leave an exit.
+  if (test.exit != NodeId::kNone) send(kInward, test.source, neighbour->info.wan_address, third);
 }
 
 Peer* ReplyTest::forwarder_in(SiteId site, size_t turn) const {
@@ -237,6 +241,7 @@ void ReplyTest::review() {
 
 void ReplyTest::review_addresses() {
   closed_ = unheard_;
+  filtered_ = 0;
   absl::flat_hash_set<IpAddress> watched;
   std::vector<IpAddress> shut;
   for (const Test& test : tests_) {
@@ -245,6 +250,7 @@ void ReplyTest::review_addresses() {
       watched.insert(test.source.address);
     if (is_shut(test)) {
       shut.push_back(test.source.address);
+      filtered_ |= msg::bit_of(test.source.address);
     } else {
       closed_ &= ~(uint64_t{1} << test.service);
     }

@@ -33,6 +33,7 @@ class ReplyTest {
   bool refuses(const Flow& flow) const;
   // A bit for each service that has no tested address left.
   uint64_t closed() const { return closed_; }
+  msg::AddressBits filtered() const { return filtered_; }
   // Its address is tested soon, so that it can be refused in time.
   void on_newcomer(const Flow& flow) { newcomer_ = flow; }
   // Takes the hold from the kernel, if the agent must see its packets.
@@ -89,7 +90,7 @@ class ReplyTest {
   void list_tests();
   void start_next_trial(bool of_an_exit);
   void start_trial(Test& test);
-  void send_controls(const Test& test, Peer& witness, std::span<const SiteId> far_sites);
+  void send_controls(const Test& test, SiteId own_site, Peer& witness, std::span<const SiteId> far_sites);
   Peer* forwarder_in(SiteId site, size_t turn) const;
   // The host sends it itself, unless a forwarder is named.
   void send(Probe probe, const Endpoint& from, const Endpoint& to, Peer* by = nullptr);
@@ -121,6 +122,7 @@ class ReplyTest {
   std::string fault_;
   uint64_t unheard_ = 0;  // A bit for each service whose tested addresses have all failed.
   uint64_t closed_ = 0;
+  msg::AddressBits filtered_ = 0;
   std::optional<Flow> newcomer_;
 };
 

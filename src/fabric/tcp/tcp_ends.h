@@ -19,6 +19,12 @@ class TcpEnds {
     lent_.take_back(hold);
     prompt_server(hold);
   }
+  // False unless the host's firewall has dropped the last one.
+  bool repeat_if_dropped(const Hold& hold, Bytes segment) const {
+    if (!ports_.has_dropped(hold.flow)) return false;
+    ports_.send_to_server(hold.backend, segment);
+    return true;
+  }
   void probe_client(const Hold& hold) const;
   void reset_server(const Hold& hold) const;
   void reset_both_ends(Hold& hold, Counter why) const;
