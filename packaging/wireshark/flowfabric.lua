@@ -105,6 +105,9 @@ local MESSAGES = {
   { "Settled", "id host" },
   { "Reused", "id" },
   { "HalfOpen", "flow:flow route:Route is_so spread" },
+  { "Outdated", "sequence" },
+  { "Present", "is_answer" },
+  { "Resent", "flow:flow isn is_question" },
 }
 local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.

@@ -26,7 +26,7 @@ using All =
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
             ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
-            Settle, Settled, Reused, HalfOpen>;
+            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
 constexpr uint8_t kKindsKnownToAll = 90;
@@ -35,16 +35,16 @@ constexpr uint8_t kKindsKnownToAll = 90;
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
                               GetRoster, Enrolled, Pass>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
-using OnlyForStartup = mp_list<Roster>;
+using OnlyForStartup = mp_list<Roster, Outdated>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
 using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;
 using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyForStartup, ForTheTransport>;
 
 // The others are flow-table messages.
-using OnTunnel =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Owed,
-            Returned, Verified, Confirmed, NoPlace, Admitted, Passed, PortsUsed, PortsHeard, NoWayBack,
-            Proven, IsProven, NamedData, ForPlayer, ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused>;
+using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                         Moved, Owed, Outdated, Returned, Verified, Confirmed, NoPlace, Admitted, Passed,
+                         PortsUsed, PortsHeard, NoWayBack, Proven, IsProven, Resent, NamedData, ForPlayer,
+                         ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused>;
 using OnLiveness =
     mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way>;
 

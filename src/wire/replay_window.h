@@ -18,10 +18,14 @@ class ReplayWindow {
     seen_[newest_word_ % kWords] = (uint64_t{1} << (first % kBits)) - 1;
   }
 
+  bool is_too_old(uint64_t sequence) const { return sequence / kBits + kWords <= newest_word_; }
+  // No number beyond this has come.
+  uint64_t last() const { return newest_word_ * kBits + kBits - 1; }
+
   // False for a repeat, and for a number so old that it might be one.
   bool accept(uint64_t sequence) {
     const uint64_t word = sequence / kBits;
-    if (word + kWords <= newest_word_) return false;
+    if (is_too_old(sequence)) return false;
     for (uint64_t fresh = std::min(word - std::min(word, newest_word_), kWords); fresh > 0; --fresh) {
       seen_[(newest_word_ + fresh) % kWords] = 0;
     }

@@ -146,6 +146,7 @@ class RepeatingFlood : public Flood {
     kPlain,
     kBehindARandomNat,
     kBehindAPoolOfAddresses,
+    kBehindARandomNatWithAPool,
     kBehindAFirewallThatDropsChallenges
   };
   struct Outcome {
@@ -208,9 +209,9 @@ class RepeatingFlood : public Flood {
       ++(packet.has(tcp::kRst) ? outcome_.refused : outcome_.served);
     } else if (!packet.has(tcp::kRst) && client != Client::kBehindAFirewallThatDropsChallenges) {
       fabric_.from_player(player.ingress, tcp_packet(player.flow, {.seq = packet.ack, .flags = tcp::kRst}));
-      if (client == Client::kBehindAPoolOfAddresses)
+      if (client == Client::kBehindAPoolOfAddresses || client == Client::kBehindARandomNatWithAPool)
         player.flow.client.address = IpAddress::v4(player.flow.client.address.low32() - kPlayers);
-      if (client != Client::kBehindARandomNat) return;
+      if (client != Client::kBehindARandomNat && client != Client::kBehindARandomNatWithAPool) return;
       ++player.flow.client.port;
       player.isn += 1'000'000;
       player.ingress = player.ingress % 3 + 1;
@@ -243,8 +244,13 @@ TEST_F(KnownIssueFlood, ThatRepeatsItsSynsRefusesNoPlayerThatNoChallengeReaches)
   expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0) << "players were refused"; });
 }
 
-TEST_F(KnownIssueFlood, ThatRepeatsItsSynsAnswersAPlayerWhoseNatGivesEachSynAnotherAddress) {
+TEST_F(RepeatingFlood, AnswersAPlayerWhoseNatGivesEachSynAnotherAddress) {
   const Outcome outcome = play(kAfterASecond, Client::kBehindAPoolOfAddresses);
+  EXPECT_EQ(outcome.served + outcome.refused, kPlayers);
+}
+
+TEST_F(KnownIssueFlood, ThatRepeatsItsSynsAnswersAPlayerWhoseNatChangesItsAddressAndItsIsn) {
+  const Outcome outcome = play(kAfterASecond, Client::kBehindARandomNatWithAPool);
   expect_known_issue("have no answer", [&] {
     EXPECT_EQ(outcome.served + outcome.refused, kPlayers) << "the others have no answer";
   });

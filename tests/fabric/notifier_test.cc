@@ -136,9 +136,11 @@ TEST_F(NotifierTest, NoCopyOfARstWaitsIfItsTupleMayOpenAgain) {
   for (uint32_t client = 3; client <= 100'000; ++client)
     notifier_.reset(numbered(client), 0, Proof::kCut, kHost);
   sent_ = 0;
+  resets_at_.clear();
   send_repeats();
   repeat_resets(/*tuples_are_closed=*/false);
-  EXPECT_EQ(sent_, 0);
+  EXPECT_TRUE(resets_at_.empty());
+  EXPECT_EQ(sent_, 2) << "only the dead host's client is probed";
 }
 
 TEST_F(NotifierTest, OnlyADeadHostsRstIsRepeatedLater) {

@@ -77,6 +77,30 @@ TEST(ForgedFlows, NorFromThoseWhoseHandshakesEndedAtTheNextAgent) {
   expect_probes_after_late_handshakes(true);
 }
 
+TEST(ForgedFlows, DelayNoResetOfASilentClientWhoseLastAckWasLost) {
+  ForgedSyns flood;
+  std::set<uint16_t> open;
+  for (uint16_t port = 1; port <= ForgedSyns::kSyns; port += 10) {
+    if (flood.fabric.agent(6)->backend_of(ForgedSyns::flow_of(port))) open.insert(port);
+  }
+  const auto answer_for = [&](Duration span) {
+    for (const Time end = flood.fabric.now + span; flood.fabric.now < end; flood.fabric.run_for(10ms)) {
+      for (const Owned& sent : std::exchange(flood.fabric.to_players, {})) {
+        const Packet packet = parse_packet(sent, Direction::kToClient);
+        if (packet.has(tcp::kRst) && packet.seq == 71) open.erase(packet.flow.client.port);
+        if (open.contains(packet.flow.client.port))
+          flood.fabric.from_player(1, tcp_packet(packet.flow, {.seq = 2, .ack = 71, .flags = tcp::kAck}));
+      }
+    }
+  };
+  flood.fabric.to_players.clear();
+  answer_for(8s);
+  ASSERT_GT(open.size(), 400U);
+  flood.fabric.frozen = {6};
+  answer_for(kAnswerDue);
+  EXPECT_EQ(open.size(), 0U);
+}
+
 TEST(KnownIssueForgedFlows, OfAHostsLastSecondsDrawNoMoreThanTheirSyns) {
   ForgedSyns flood;
   const size_t drawn = flood.packets_after_a_death(10s);

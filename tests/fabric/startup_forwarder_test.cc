@@ -7,7 +7,6 @@
 #include "fabric/tables/pages.h"
 #include "packet/fragment.h"
 #include "tests/fabric/wired_fabric.h"
-#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -230,15 +229,22 @@ TEST_F(StartupForwarderTest, FetchesRoutesWhenNoForwarderIsLeftAndHandsThemOver)
   EXPECT_EQ(fabric_.forwarder(1).status().seats_caught_up, 0);
 }
 
-using KnownIssueStartup = StartupForwarderTest;
-
-TEST_F(KnownIssueStartup, PacketsArePassedOnThoughTheWallClockHasSteppedBack) {
+TEST_F(StartupForwarderTest, PacketsArePassedOnThoughTheWallClockHasSteppedBack) {
   settle();
   start(30min);
   from_player(datagram_);
   run_for(500ms);
-  expect_known_issue("is lost",
-                     [&] { EXPECT_THAT(fabric_.to_servers, SizeIs(1)) << "the datagram is lost"; });
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+TEST_F(StartupForwarderTest, RoutesAreFetchedThoughTheWallClockHasSteppedBack) {
+  for (const Duration wall_clock : {60min, 30min, 0min}) {
+    start(wall_clock);
+    be_alone();
+    from_player(datagram_);
+    run_for(800ms);
+    EXPECT_THAT(std::exchange(fabric_.to_servers, {}), SizeIs(1));
+  }
 }
 
 TEST_F(StartupForwarderTest, SendsAReplyOnAndItsForwarderDoesNotSendItAgain) {
@@ -288,7 +294,7 @@ TEST_F(StartupForwarderTest, JoinsTheFragmentsThatOthersPassOn) {
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 
-TEST_F(KnownIssueStartup, ScatteredFragmentsMeetThoughOneForwarderIsDead) {
+TEST_F(StartupForwarderTest, ScatteredFragmentsMeetThoughOneForwarderIsDead) {
   constexpr uint32_t kDatagrams = 12;
   be_alone();
   std::map<uint32_t, StartupForwarder> others;
@@ -323,7 +329,7 @@ TEST_F(KnownIssueStartup, ScatteredFragmentsMeetThoughOneForwarderIsDead) {
   };
   ASSERT_EQ(count_joined(100), kDatagrams);
   others.erase(3);
-  expect_known_issue("are lost", [&] { EXPECT_EQ(count_joined(200), kDatagrams) << "some are lost"; });
+  EXPECT_EQ(count_joined(200), kDatagrams);
 }
 
 // Neither message shows when a host last had the tuple.

@@ -50,7 +50,6 @@ struct Clouded : Steered {
 struct CloudedWithoutEtcd : Clouded {
   static Plan plan(uint64_t seed, SiteSet exit_sites) {
     Plan plan = plan_for(exit_sites, 20ms, seed % 2 == 0);
-    plan.clock_error_ppm = 0;  // Or wall clocks would step back: KnownIssueStartup.
     return plan;
   }
 

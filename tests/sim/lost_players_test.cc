@@ -25,7 +25,7 @@ struct ServedAfar : Steered {
   }
 };
 
-TEST(KnownIssueHangs, ASilentClientOfARebootedHostIsResetThoughItsLinkLosesFiveMilliseconds) {
+TEST(LaterResets, ASilentClientOfARebootedHostIsResetThoughItsLinkLosesFiveMilliseconds) {
   const auto left_open = [](bool reboots) {
     ServedAfar stage(std::nullopt);
     absl::flat_hash_map<Flow, Time> first_reset_at;
@@ -43,16 +43,60 @@ TEST(KnownIssueHangs, ASilentClientOfARebootedHostIsResetThoughItsLinkLosesFiveM
     return stage.open();
   };
   EXPECT_EQ(left_open(false), 0);
-  const ptrdiff_t open = left_open(true);
-  expect_known_issue("not reset", [&] { EXPECT_EQ(open, 0) << "not reset"; });
+  EXPECT_EQ(left_open(true), 0);
 }
 
-TEST(KnownIssueNoEtcd, ADeadHostsClientsAreResetThoughEveryForwarderHasRestarted) {
-  ServedAfar stage;
-  stage.world.etcd.stop();
-  stage.kill_every_forwarder(0ms);
-  stage.run_for(5s);
+struct ServedWithoutEtcd : ServedAfar {
+  explicit ServedWithoutEtcd(std::optional<Duration> write_gap = 1s) : ServedAfar(write_gap) {
+    world.etcd.stop();
+    kill_every_forwarder(0ms);
+    run_for(5s);
+    EXPECT_GT(open(), 0);
+  }
+};
+
+TEST(NoEtcd, ADeadHostsClientsAreResetThoughEveryForwarderHasRestarted) {
+  ServedWithoutEtcd stage;
   EXPECT_EQ(unanswered(stage), 0);
+  stage.host().power_off();
+  stage.run_for(5s);
+  EXPECT_EQ(stage.open(), 0);
+}
+
+TEST(NoEtcd, SoAreThoseThatFirstSendWhenTheirRoutesHaveLapsed) {
+  for (const bool reboots : {false, true}) {
+    ServedWithoutEtcd stage(std::nullopt);
+    stage.host().power_off();
+    stage.run_for(1s);
+    if (reboots) stage.host().power_on();
+    stage.run_for(20s);
+    for (Client& client : stage.players.clients()) client.begin_exchange();
+    stage.run_for(kStalledResetDue);
+    EXPECT_EQ(stage.open(), 0);
+  }
+}
+
+TEST(NoEtcd, AStalledAgentKeepsItsClientsThoughEveryForwarderHasRestarted) {
+  ServedWithoutEtcd stage;
+  stage.host().pause();
+  stage.run_for(kStallAllowed);
+  stage.host().resume();
+  stage.run_for(3s);
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(unanswered(stage), 0);
+}
+
+TEST(NoEtcd, NorAreClientsResetThatHearNothingForAWhile) {
+  ServedWithoutEtcd stage;
+  stage.world.send_to_player = [&](SiteId /*site*/, Bytes bytes) {
+    EXPECT_FALSE(stage.world.history.made_by_fabric(bytes) &&
+                 parse_packet(bytes, Direction::kToClient).has(tcp::kRst));
+  };
+  stage.run_for(60s);
+}
+
+TEST(KnownIssueNoEtcd, ADeadHostsSilentClientsAreResetThoughEveryForwarderHasRestarted) {
+  ServedWithoutEtcd stage(std::nullopt);
   stage.host().power_off();
   stage.run_for(5s);
   expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });

@@ -3,7 +3,9 @@
 // (RFC 9293, 3.10.7.3). The client goes on connecting, and its next SYN has a proven address.
 //
 // The RST ends a NAT's mapping, and the next SYN makes a new one. So only that SYN is let in, and it may have
-// another port and ISN, and come to any forwarder. The address's homes keep the proof for that one.
+// another port and ISN, and come to any forwarder. The address's homes keep the proof for that one. A NAT
+// with a pool may change the address instead. The ISN and network then show a second try, which proves
+// nothing, since a flood may use one ISN throughout, but which is answered and not challenged again.
 #pragma once
 
 #include <deque>
@@ -24,7 +26,11 @@ class AddressProofs {
   void on_deferred(const Flow& flow, Bytes syn, Time received);
   // Of the SYN whose challenge a RST with this number would answer.
   static uint32_t challenged_isn(const Key& key, uint32_t seq) { return seq + distance(key); }
-  void on_answer(const Flow& flow);
+  void on_answer(const Flow& flow, uint32_t isn);
+  void on_resent(Peer& from, const msg::Resent& resent);
+  bool is_resent(const Flow& flow, uint32_t isn) {
+    return proven_.in_use(node_.now()) && proven_.has(attempt_of(flow, isn), 0, node_.now());
+  }
   void on_proven(const msg::Proven& proven) { proven_.add(address_of(proven.flow), 0, node_.now()); }
   void on_question(Peer& from, const msg::IsProven& question);
   bool has(const Flow& flow) {
@@ -48,6 +54,7 @@ class AddressProofs {
 
   static uint32_t distance(const Key& key);
   Key address_of(const Flow& flow) const { return node_.hasher.key({.client = {flow.client.address}}); }
+  Key attempt_of(const Flow& flow, uint32_t isn) const;
   void ask_home(Deferred deferred);
 
   Node& node_;

@@ -181,8 +181,9 @@ void AdmissionControl::on_confirmed(const Flow& flow, Share share) {
 }
 
 bool AdmissionControl::take_proof(const Key& key, const Packet& reset) {
-  if (!first_tries_.has(key, AddressProofs::challenged_isn(key, reset.seq), node_.now())) return false;
-  proofs_.on_answer(key.flow);
+  const uint32_t isn = AddressProofs::challenged_isn(key, reset.seq);
+  if (!first_tries_.has(key, isn, node_.now())) return false;
+  proofs_.on_answer(key.flow, isn);
   return true;
 }
 

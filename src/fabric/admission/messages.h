@@ -25,6 +25,11 @@ struct Proven {  // Its client's address has answered a challenge: see fabric/ad
 struct IsProven {  // To that address's local home, which answers only if so.
   Flow flow;
 };
+struct Resent {  // A SYN with this ISN, from this client's network, has answered a challenge. Or has one?
+  Flow flow;
+  uint32_t isn;
+  bool is_question;
+};
 struct GetNetworks {  // From a flooded forwarder to one of each other site.
   bool with_udp;      // Also those from which only UDP clients come.
 };

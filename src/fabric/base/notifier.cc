@@ -192,9 +192,16 @@ Time Notifier::tick(absl::FunctionRef<bool(NodeId)> is_dead) {
 }
 
 Time Notifier::repeat_resets(absl::FunctionRef<bool(NodeId)> keeps_tuples_closed) {
-  return later_resets_.tick(now_, allowance_, keeps_tuples_closed, [this](const Flow& flow, uint32_t seq) {
-    send({flow, {.seq = seq, .flags = tcp::kRst}});
-  });
+  return later_resets_.tick(now_, allowance_, keeps_tuples_closed, std::bind_front(&Notifier::repeat, this),
+                            std::bind_front(&Notifier::probe_after_reset, this));
+}
+
+// The tuple may have a new connection, which a SYN could harm. If that is still connecting it answers with a
+// RST, which conntrack does not pass: see challenge().
+void Notifier::probe_after_reset(const Flow& flow, uint32_t seq) {
+  counters_.add(Counter::kProbeDyingHost);
+  const uint32_t behind = seq == 1 ? UINT32_MAX : seq - 1;
+  for (const uint32_t ack : {1U << 31, 0U}) send_probe(flow, behind, ack, tcp::kAck);
 }
 
 bool Notifier::carry_slice(Archive& archive) {
@@ -205,6 +212,7 @@ bool Notifier::carry_slice(Archive& archive) {
 
 void Notifier::serialize(Archive& archive) {
   for (EndingLog* log : {&resets_, &refusals_}) log->carry_some(archive, EndingLog::kCapacity);
+  archive(later_resets_);
   abandon_handover();  // If this process goes on, its next successor will have none of them.
 }
 

@@ -102,6 +102,7 @@ class Notifier {
 
   void send_reset(const Flow& flow, uint32_t seq, Proof proof, NodeId host);
   void send_probe(const Flow& flow, uint32_t seq, uint32_t ack, uint8_t flags);
+  void probe_after_reset(const Flow& flow, uint32_t seq);
   // False if the client is only being told again.
   bool record(EndingLog& log, const Ending& ending);
   // It is recorded, and yet to be sent.

@@ -28,6 +28,9 @@ struct Roster {
   Bytes part;
   Census census;
 };
+struct Present {  // Do you run? See fabric/startup/meeting_places.h.
+  bool is_answer;
+};
 struct Who {
   NodeId node;
 };

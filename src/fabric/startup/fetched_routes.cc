@@ -78,6 +78,11 @@ void FetchedRoutes::tick() {
   });
 }
 
+NodeId FetchedRoutes::host_of(const Key& key) const {
+  const Entry* entry = find(key);
+  return entry != nullptr && entry->given ? entry->route().host : NodeId::kNone;
+}
+
 bool FetchedRoutes::tunnel(const Packet& packet, const Key& key) {
   const Entry* entry = find(key);
   if (entry == nullptr || !entry->given) return false;

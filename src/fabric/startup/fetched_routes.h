@@ -23,6 +23,10 @@ class FetchedRoutes {
   std::vector<std::pair<Flow, Route>> list() const;
   void tick();
 
+  // kNone if a packet would not be tunnelled.
+  NodeId host_of(const Key& key) const;
+  void ask_host(const Flow& flow, NodeId host);
+
   // These two return false if it has no route. A hint will do for the second.
   bool tunnel(const Packet& packet, const Key& key);
   bool tell(Peer& asker, const Flow& flow);
@@ -53,7 +57,6 @@ class FetchedRoutes {
   bool lasts(const Entry& entry) const;
   const Entry* find(const Key& key) const;
   void each(absl::FunctionRef<void(const Flow&, const Entry&)> visit) const;
-  void ask_host(const Flow& flow, NodeId host);
   NodeId fetcher_of(ShardId shard) const;
   bool fetches(ShardId shard) const;
 

@@ -13,6 +13,8 @@ constexpr Duration kOtherSitesCountAfter = 200ms;
 
 bool Passer::hear(const Peer& monitor, Ballot clock, size_t sites_missed) {
   node_.clocks.adopt(clock);
+  // If our numbers are outdated, it says so before a player's packet is lost.
+  if (greeted_.insert(monitor.info.id).second) node_.transport.send(monitor.info.id, msg::Present{true});
   // One that has just started has yet to adopt the fabric's clock. After that, our packets would seem old.
   if (clock + kDeadline / 2 < node_.clocks.ballot()) return false;
   if (monitor.info.site != node_.self.site && node_.now() - started_at_ < kOtherSitesCountAfter) return false;

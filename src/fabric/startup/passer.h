@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fabric/node.h"
 
@@ -35,6 +36,7 @@ class Passer {
   Node& node_;
   Time started_at_;
   std::map<NodeId, Heard> monitors_;
+  std::set<NodeId> greeted_;
 };
 
 }  // namespace ff

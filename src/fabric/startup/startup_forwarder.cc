@@ -8,8 +8,10 @@
 #include "fabric/dispatcher.h"
 #include "fabric/replies/reply_relay.h"
 #include "fabric/startup/fetched_routes.h"
+#include "fabric/startup/meeting_places.h"
 #include "fabric/startup/messages.h"
 #include "fabric/startup/passer.h"
+#include "fabric/startup/stuck_clients.h"
 #include "fabric/startup/udp_refusals.h"
 
 namespace ff {
@@ -38,16 +40,6 @@ void give_up_on(Node& node, Bytes bytes) {
   if (!packet.is_syn() || !node.is_genuine(packet) || !find_service(node.settings.services, packet.flow))
     return node.counters.add(Counter::kDropTooOld);
   node.notifier.refuse(packet.flow, packet.seq, Counter::kRefusedTimeout);
-}
-
-// Startup forwarders do not know which of them live, but they do agree on the membership.
-NodeId meeting_place(const Node& node, ShardId shard, size_t first_site) {
-  const Membership* membership = node.peers.membership();
-  for (size_t step = 0; membership != nullptr && step < node.settings.sites; ++step) {
-    const auto& forwarders = *membership->sites[(first_site + step) % node.settings.sites].forwarders;
-    if (!forwarders.empty()) return forwarders[shard % forwarders.size()].node.id;
-  }
-  return NodeId::kNone;
 }
 
 }  // namespace
@@ -104,6 +96,11 @@ struct StartupForwarder::Speaker {
     if (datagram.size() > ReplyHeader::kBytes) replies.on_tunnel(datagram);
   }
   void on(const Peer& /*from*/, const msg::Fragment& piece) { send_joined(joiner.join(piece), node.now()); }
+  void on(Peer& from, const msg::Present& present) { places.on_present(from, present); }
+  void on(const Peer& /*from*/, const msg::Outdated& outdated) {
+    outdated_up_to = std::max(outdated_up_to, outdated.sequence);
+  }
+  void on(const KernelEcho& echo) { stuck.on_kernel_echo(echo); }
 
   size_t sites_missed(const auto& word, auto contact_of) {
     node.peers.hear_of(word.roll, word.sites.size());
@@ -165,6 +162,7 @@ struct StartupForwarder::Speaker {
     // A SYN that came too late there would go unanswered.
     const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
     const bool is_done = refusals.has_answered(packet.flow, received) ||
+                         (may_be_open && is_alone() && stuck.resets(packet, key, received)) ||
                          (may_be_open && uses_routes() && routes.tunnel(packet, key));
     const bool asks = !is_done && may_be_open && may_ask;
     if (asks && fetches_routes()) routes.ask_about(key);
@@ -180,6 +178,8 @@ struct StartupForwarder::Speaker {
     passer.tick();
     routes.tick();
     refusals.tick();
+    is_alone() ? stuck.tick() : stuck.forget_all();
+    fetches_routes() && has_run_for(kMonitorsSpeakWithin) ? places.ask_around() : places.forget_all();
     const Time pieces_due = move_pieces();
     if (!fetches_routes()) return pieces_due;
     return std::min(pieces_due, has_run_for(kMonitorsSpeakWithin) ? routes.ask_agents()
@@ -203,8 +203,11 @@ struct StartupForwarder::Speaker {
   UdpRefusals refusals{node};
   RosterFetch roster{node};
   ReplyRelay replies{node};
-  Joiner joiner{node, std::bind_front(meeting_place, std::cref(node))};
+  StuckClients stuck{node, routes};
+  MeetingPlaces places{node};
+  Joiner joiner{node, std::bind_front(&MeetingPlaces::of, &places)};
   std::vector<Waiting> joined;  // They have no way yet.
+  uint64_t outdated_up_to = 0;
   Revision heard = Revision::kNone;
   std::set<NodeId> earlier_ids;  // The process has sent under them.
   bool news = false;             // Waiting packets may have a way now.
@@ -247,7 +250,17 @@ void StartupForwarder::follow_id() {
 }
 
 uint64_t StartupForwarder::unused_sequence() const {
-  return Transport::sequence_at(wall_clock_ + (speaker_->node.now() - started_at_) + 1ms);
+  return Transport::sequence_at(wall_clock_ + (speaker_->node.now() - started_at_) + 1ms) + numbers_skipped_;
+}
+
+// The wall clock has stepped back since an earlier start.
+void StartupForwarder::skip_used_numbers() {
+  const uint64_t used = std::exchange(speaker_->outdated_up_to, 0);
+  if (!speaker_->node.transport.is_outdated_by(used)) return;
+  const uint64_t next = used + Transport::sequence_at(1ms) - Transport::sequence_at(0ms);
+  numbers_skipped_ += next - std::min(next, unused_sequence());
+  speaker_->node.transport.number_from(unused_sequence());
+  speaker_->routes.ask_agents_again();
 }
 
 void StartupForwarder::on_player_packets(std::span<const Bytes> packets, Time received, Time now) {
@@ -285,6 +298,7 @@ void StartupForwarder::on_datagrams(std::span<const Bytes> datagrams, Time now) 
   }
   static_assert(handles_all<Speaker>(msg::ForStartup{}), "handle it, or list it in startup/messages.h");
   speaker_->dispatcher.receive(datagrams);
+  skip_used_numbers();
   keep_joined();
   heard_ = std::max({heard_, speaker_->heard, registered_at(id_.get())});
   if (auto roster = speaker_->roster.take_news()) on_membership(std::move(roster), now);

@@ -3,8 +3,8 @@
 // and tunnels by them. What is left waits for the Forwarder, and a new connection is refused in time.
 // It is an exit for the hosts' replies too.
 //
-// It speaks under the id of the last process at its address. So it never beats, votes, answers for a quorum
-// or resets anybody: all that it tells a node is a hint, a question or a packet, and the gate checks those.
+// It speaks under the id of the last process at its address. So it never beats, votes or answers for a
+// quorum: all that it tells a node is a hint, a question or a packet, and the gate checks those.
 #pragma once
 
 #include <deque>
@@ -17,7 +17,7 @@ namespace ff {
 class StartupForwarder {
  public:
   // `self` has no id yet. The wall clock only numbers its datagrams above its predecessors'; if that is
-  // wrong, they are dropped.
+  // wrong, the first are dropped.
   StartupForwarder(Settings settings, const NodeInfo& self, Ports& ports, Duration wall_clock, Time now);
   ~StartupForwarder();
 
@@ -44,12 +44,14 @@ class StartupForwarder {
 
   void follow_id();
   uint64_t unused_sequence() const;
+  void skip_used_numbers();
   void keep(Bytes packet, Time received);
   void keep_joined();
   void release_waiting();
   void expire_waiting();
 
   Duration wall_clock_;
+  uint64_t numbers_skipped_ = 0;
   Time started_at_;
   Settings settings_;
   AssumedId id_;

@@ -25,6 +25,10 @@ struct Relayed {  // Their last hop.
   Bytes messages;
 };
 
+struct Outdated {  // To a startup forwarder: an earlier process has used your id's numbers up to here.
+  uint64_t sequence;
+};
+
 // Checking paths: see fabric/transport/path_watch.h. Each of these is alone in its datagram.
 enum class Ask : uint8_t {
   kNothing,

@@ -380,6 +380,8 @@ bool Transport::is_fresh(Peer& from, const Header& header) {
   Peer::Link& link = from.links[static_cast<size_t>(header.channel)];
   if (link.mark == nullptr && find_mark_) link.mark = find_mark_(header.from, header.channel);
   if (!link.received) link.received = std::make_unique<ReplayWindow>(link.mark != nullptr ? *link.mark : 0);
+  if (header.sequence >= kFirstStartupSequence && link.received->is_too_old(header.sequence))
+    send(from, msg::Outdated{link.received->last()});
   if (!link.received->accept(header.sequence)) return false;
   if (link.mark != nullptr) *link.mark = std::max(*link.mark, header.sequence + 1);
   return true;

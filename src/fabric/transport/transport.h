@@ -99,9 +99,10 @@ class Transport {
   std::optional<Letter> take_own();
 
   // A startup forwarder cannot know how far its id's sequence numbers have come, so it takes its own from the
-  // time.
+  // time. A node that has seen later ones tells it so.
   static uint64_t sequence_at(Duration wall_clock);
   void number_from(uint64_t sequence) { first_sequence_ = sequence; }
+  bool is_outdated_by(uint64_t sequence) const { return sequence > first_sequence_; }
   void speak_as_startup_forwarder() { is_startup_forwarder_ = true; }
   bool has_sent() const { return has_sent_; }
 
