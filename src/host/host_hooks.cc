@@ -112,6 +112,7 @@ std::optional<NetworkFault> HostHooks::restore() {
   programs_.map<uint32_t, bpf::HostDevices>("devices_map")
       .put(0,
            {.tun = tun, .v4 = v4.uplink, .v6 = v6.uplink, .fabric = own_, .generation = tests_.generation()});
+  servers_.set_uplinks(v4.uplink.device, v6.uplink.device);
   list_own_addresses(true, v4, devices);
   list_own_addresses(false, v6, devices);
 

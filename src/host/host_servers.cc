@@ -102,7 +102,8 @@ void HostServers::name(const NamedTargets& named) {
   load();
   const NamedTargets before = std::exchange(named_, named);
   list_watched();
-  if (!std::exchange(is_named_, true)) {
+  const bool is_first = !std::exchange(is_named_, true);
+  if (is_first) {
     remove_older_targets(state_dir_);
     // This process's claim book may have heard their successors already.
     went_unseen_ = watch_.start(watched_);
@@ -115,20 +116,48 @@ void HostServers::name(const NamedTargets& named) {
     notes_.add_port(record.port, record.target);
     moved_ports_.insert(record.port);
   }));
+  if (named_.of_backends != before.of_backends) {
+    changed_ports_.set();
+    has_changes_ = has_first_targets_ = true;
+  }
   for (const auto& [port, claim] : named_.of_claims) {
     const auto earlier = before.of_claims.find(port);
-    if (earlier != before.of_claims.end() && earlier->second == claim) continue;
-    for (const IpAddress& address : anycast_) {
-      const auto known = claimants_sockets_.find(bpf::PortKey{{address, port.port}});
-      if (known != claimants_sockets_.end() && known->second.claim == claim.server)
-        note_changed({&known->first, 1});
-    }
-    for (const Endpoint& target : claim.targets) {
-      if (silent_.contains(target.address)) vouched_.try_emplace(target.address, claim.targeted_at);
-      watch_.expect(target.address);
-    }
+    const ClaimedTarget* last = earlier != before.of_claims.end() ? &earlier->second : nullptr;
+    if (last == nullptr || *last != claim) on_claim(port.port, claim, last);
   }
+  if (is_first) new_claimants_.clear();
   forget_ended_containers();
+}
+
+// For one that is new or has changed.
+void HostServers::on_claim(uint16_t port, const ClaimedTarget& claim, const ClaimedTarget* last) {
+  const bool is_first_target = last != nullptr && last->targets.empty() && !claim.targets.empty();
+  const auto knows_socket = [&](const IpAddress& address) {
+    const auto known = claimants_sockets_.find(bpf::PortKey{{address, port}});
+    return known != claimants_sockets_.end() && known->second.claim == claim.server;
+  };
+  has_first_targets_ |= is_first_target;
+  if (is_first_target || std::ranges::any_of(anycast_, knows_socket))
+    note_changed(std::array{bpf::PortKey{{.port = port}}});
+  for (const Endpoint& target : claim.targets) {
+    if (silent_.contains(target.address)) vouched_.try_emplace(target.address, claim.targeted_at);
+    watch_.expect(target.address);
+    if (last != nullptr && last->server == claim.server) continue;
+    const std::vector<bpf::PortKey> ports =
+        records_.ports_of(bpf::server_key(target, false, is_own(target.address)));
+    if (!ports.empty()) new_claimants_[target] = claim.server;
+    note_changed(ports);
+  }
+}
+
+// One server may have many claims with one target. So a new one shows a successor only to a flow that has
+// found that target closed.
+bool HostServers::has_successor_at_target(const Hold& hold) const {
+  if (new_claimants_.empty() || !hold.is_at_closed_port()) return false;
+  const ServerRecord* own = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  if (own == nullptr || own->target.origin != Origin::kClaim) return false;
+  const auto next = new_claimants_.find(own->target.server);
+  return next != new_claimants_.end() && next->second != own->claim;
 }
 
 std::optional<ServiceId> HostServers::service_of(const bpf::PortKey& port) const {
@@ -298,6 +327,8 @@ bool HostServers::prepare(Bytes packet, FindHold find_hold) {
   if (!target) return false;
   if (!notes_.are_in_use()) return true;
   if (target->origin != Origin::kNone) return lead(*hold, *target);
+  if (!flow.is_tcp() && first_target_of(*hold))
+    return true;  // With no note, its next datagram comes here too.
   // Linux tells nobody in time if its NAT leads a datagram to an address that it cannot find.
   const ServerRecord* last =
       is_settled(*hold) || flow.is_tcp() ? nullptr : records_.last_learnt(bpf::port_of(flow));
@@ -341,6 +372,9 @@ void HostServers::check_listener(Hold& hold) {
   const Endpoint& server = target->is_local ? target->server : hold.flow.service;
   const auto [sockets_met, listener] = listeners_.find(server);
   if (listener && hold.server_number == kServerAsAsked) listeners_.meet_group(server, *listener);
+  if ((!listener || (knows_socket && listener->cookie != udp.socket)) && first_target_of(hold) &&
+      !listeners_.has_socket_of(hold, server.port) && follow_first_target(hold))
+    return;
   if (listener && listener->cookie != udp.socket) {
     if (!knows_socket || may_be_restart(hold, *listener) ||
         listeners_.are_one_group(server, udp.socket, listener->cookie)) {
@@ -353,6 +387,34 @@ void HostServers::check_listener(Hold& hold) {
   if (listener && listener->cookie == udp.socket) note_claimants_socket(hold);
   // Until then its datagrams keep coming to the agent.
   if (udp.socket != UdpHold::kNoSocketYet) udp.sockets_met = sockets_met;
+}
+
+// The one that a UDP flow's own claim or backend has named since the flow began with none.
+std::optional<ServerRecord> HostServers::first_target_of(const Hold& hold) const {
+  const bpf::PortKey port = bpf::port_of(hold.flow);
+  const ServerRecord* own = records_.find(port, hold.server_number);
+  if (own != nullptr && own->is_named()) return std::nullopt;
+  const std::optional<ServerRecord> next = server_for_newcomers(port);
+  const bool is_own = next && next->is_named() && next->claim == (own != nullptr ? own->claim : 0);
+  return is_own && is_there(hold) ? next : std::nullopt;
+}
+
+// For a flow whose first way has gone.
+bool HostServers::follow_first_target(Hold& hold) {
+  const std::optional<ServerRecord> next = first_target_of(hold);
+  const std::optional<ServerNumber> number = next ? number_of(*next) : std::nullopt;
+  if (!number) return false;
+  hold.name_server(*number);
+  on_moved(hold);
+  return true;
+}
+
+// Its datagrams come to the agent from now on, so that none meets a closed port.
+void HostServers::await_first_target(const Hold& hold) {
+  const std::optional<ServerRecord> next = first_target_of(hold);
+  if (!next || target_of(hold) != bpf::Target{}) return;
+  notes_.add_port(next->port, next->target);
+  notes_.forget(hold.flow);
 }
 
 // A socket that hears a claim's player is the claimant's. A claim alone does not show that, since a successor
@@ -397,11 +459,17 @@ bool HostServers::may_be_restart(const Hold& hold, const UdpListener& listener) 
   if (listener.user != hold.udp.sockets_user) return false;
   const bpf::PortKey port = bpf::port_of(hold.flow);
   const ClaimedTarget* claim = claim_on(port);
-  if (claim == nullptr) return true;
-  if (const ServerRecord* own = records_.find(port, hold.server_number); own && own->claim == claim->server)
+  const ServerRecord* record = records_.find(port, hold.server_number);
+  const uint64_t server = record != nullptr ? record->claim : 0;
+  const bpf::Target own = target_of(hold).value_or(bpf::Target{});
+  const auto names_target = [&](const auto& other) {
+    return std::ranges::count(other.second.targets, own.server) > 0 && other.second.server != server;
+  };
+  if (claim == nullptr)
+    return own.origin != Origin::kClaim || std::ranges::none_of(named_.of_claims, names_target);
+  if (server == claim->server)
     return claim->processes.empty() || std::ranges::any_of(claim->processes, is_running);
   // The claim came after the flow, so the socket is the claimant's unless that listens elsewhere.
-  const bpf::Target own = target_of(hold).value_or(bpf::Target{});
   const std::optional<bpf::Target> named = target_among(claim->targets, port, Origin::kClaim);
   return named && !(named->is_local && named->server.port == (own.is_local ? own.server : port.end).port);
 }
@@ -429,6 +497,7 @@ void HostServers::on_displaced(Hold& hold, const bpf::FlowNews& news) {
     const bool is_still_published = news.target.server != flow.service;
     if (own.origin == Origin::kLearnt && !own.hides_player() && is_still_published && tracked_.is_able())
       return void(displaced_.try_emplace(hold.id, Loss{flow, own.is_local ? Time{} : clock_now()}));
+    if (!is_still_published && follow_first_target(hold)) return;
     // The rule may come back. An entry from before it went is the only record of a masqueraded port.
     const std::optional<TrackedFlow> tracked = is_still_published ? std::nullopt : tracked_.find(flow);
     if (!tracked || !tracked->is_masqueraded()) tracked_.forget(flow);
@@ -603,7 +672,7 @@ void HostServers::visit_changed(std::span<const Hold> holds, FindHold find_hold)
   for (const Hold& hold : holds) {
     if (hold.id == HoldId::kNone || !changed_ports_[hold.flow.service.port] || hold.has_lost_server())
       continue;
-    if (!hold.flow.is_tcp() && !claimants_sockets_.empty()) give_to_claimant(hold, find_hold);
+    if (!hold.flow.is_tcp()) review_claim_of(hold, find_hold);
     if (hold.server_number == kServerAsAsked) continue;
     if (!is_there(hold)) note_absence(hold);
     if (Hold* moved = moved_ports_.contains(bpf::port_of(hold.flow)) ? find_hold(hold.flow) : nullptr)
@@ -620,7 +689,15 @@ void HostServers::visit_changed(std::span<const Hold> holds, FindHold find_hold)
   for (const bpf::PortKey& port : records_.erase_if(is_unused)) notes_.remove_port(port);
   changed_ports_.reset();
   moved_ports_.clear();
+  has_first_targets_ = false;
+  new_claimants_.clear();
   list_watched();
+}
+
+void HostServers::review_claim_of(const Hold& hold, FindHold find_hold) {
+  if (!claimants_sockets_.empty()) give_to_claimant(hold, find_hold);
+  if (has_first_targets_) await_first_target(hold);
+  if (has_successor_at_target(hold)) losses_[hold.id] = {hold.flow, {}};
 }
 
 // Whoever listens at its new target is its server.

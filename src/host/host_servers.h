@@ -58,7 +58,8 @@ class HostServers {
   // True once whenever look_at_targets() should be called soon.
   bool take_hurry() { return watch_.take_hurry(); }
 
-  // This one is for the thread that watches the network.
+  // These two are for the thread that watches the network.
+  void set_uplinks(uint32_t v4, uint32_t v6) { listeners_.set_uplinks(v4, v6); }
   void look(const std::map<unsigned, Device>& devices);
   // This one has a thread of its own, since that one may wait long for the kernel.
   void look_at_targets() { watch_.look(); }
@@ -90,6 +91,9 @@ class HostServers {
   bool has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const;
   bool is_own(const IpAddress& address) const;
   void check_listener(Hold& hold);
+  std::optional<ServerRecord> first_target_of(const Hold& hold) const;
+  bool follow_first_target(Hold& hold);
+  void await_first_target(const Hold& hold);
   void note_claimants_socket(const Hold& hold);
   void give_to_claimant(const Hold& hold, FindHold find_hold);
   void choose_again(Hold& hold);
@@ -112,6 +116,9 @@ class HostServers {
   void list_watched();
   void note_changed(std::span<const bpf::PortKey> ports);
   void visit_changed(std::span<const Hold> holds, FindHold find_hold);
+  void on_claim(uint16_t port, const ClaimedTarget& claim, const ClaimedTarget* last);
+  bool has_successor_at_target(const Hold& hold) const;
+  void review_claim_of(const Hold& hold, FindHold find_hold);
   void on_moved(Hold& hold);
   void note_absence(const Hold& hold);
 
@@ -137,8 +144,10 @@ class HostServers {
   TargetWatch::Addresses went_unseen_;  // Before this process began to watch.
   absl::flat_hash_map<bpf::PortKey, ClaimantsSocket> claimants_sockets_;  // Each port's last.
   std::bitset<UINT16_MAX + 1> changed_ports_;
-  absl::flat_hash_set<bpf::PortKey> moved_ports_;  // Some of their flows have a new target.
+  absl::flat_hash_set<bpf::PortKey> moved_ports_;          // Some of their flows have a new target.
+  absl::flat_hash_map<Endpoint, uint64_t> new_claimants_;  // Of some of their targets.
   bool has_changes_ = false;
+  bool has_first_targets_ = false;  // Some of those ports may have got one.
   Time tidied_at_{};
   absl::flat_hash_map<HoldId, Loss> losses_;
   absl::flat_hash_map<HoldId, Loss> waiting_;    // When each first sent to its silent server.

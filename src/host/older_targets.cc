@@ -42,6 +42,14 @@ bool has_own_socket(const Descriptor& diagnosis, const Flow& flow) {
          answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.id.idiag_dport != 0;
 }
 
+// A UDP flow with no target follows its port's claim once the host has no socket for it, as it may have done
+// by now.
+void tie_to_claim(ServerRecord& record, const bpf::Target& of_port) {
+  if (record.target.origin == bpf::Origin::kNone) record.target = {};
+  const bpf::Target& last = record.target == bpf::Target{} ? of_port : record.target;
+  if (record.port.is_tcp == 0 && last.origin == bpf::Origin::kClaim) record.claim = HeldClaim::kUnknownServer;
+}
+
 }  // namespace
 
 void convert_older_targets(const Config& config, std::span<Hold> holds, ServerRecords& records) {
@@ -67,9 +75,8 @@ void convert_older_targets(const Config& config, std::span<Hold> holds, ServerRe
     } else if (flow.is_tcp() && has_own_socket(diagnosis, flow)) {
       continue;
     }
-    if (record.target.origin == bpf::Origin::kNone) continue;
-    if (record.target.origin == bpf::Origin::kClaim && !flow.is_tcp())
-      record.claim = HeldClaim::kUnknownServer;
+    tie_to_claim(record, usual->second);
+    if (record.target.origin == bpf::Origin::kNone && record.claim == 0) continue;
     if (record.target.origin == bpf::Origin::kSetting)
       record.service = find_service(config.settings.services, flow).value_or(0);
     hold.name_server(records.find_or_add(record).value_or(kServerAsAsked));

@@ -13,9 +13,16 @@ void OwnListeners::resume(std::span<const Hold> holds) {
   store_once(state_.sockets_met, newest);
 }
 
+void OwnListeners::set_uplinks(uint32_t v4, uint32_t v6) {
+  uplinks_[0] = v6;
+  uplinks_[1] = v4;
+}
+
 OwnListeners::Found OwnListeners::find(const Endpoint& server) {
   const auto [found, is_new] = found_.try_emplace(server);
-  if (is_new) found->second = {load_once(state_.sockets_met), listeners_.find(server)};
+  if (is_new)
+    found->second = {load_once(state_.sockets_met),
+                     listeners_.find(server, uplinks_[server.address.is_v4()])};
   return found->second;
 }
 
@@ -23,7 +30,7 @@ bool OwnListeners::has_socket_of(const Hold& hold, uint16_t port) {
   const auto [found, is_new] = at_ports_.try_emplace(port);
   if (is_new) found->second = listeners_.all_at(port);
   return std::ranges::any_of(found->second, [&](const UdpListener& one) {
-    return one.cookie == hold.udp.socket || one.peer_port == hold.flow.client.port;
+    return one.cookie == hold.udp.socket || one.peer == hold.flow.client;
   });
 }
 
@@ -42,7 +49,7 @@ void OwnListeners::meet_group(const Endpoint& server, const UdpListener& listene
     group.clear();
   group.insert(listener.cookie);
   for (const UdpListener& one : all) {
-    if (one.peer_port == 0 && one.address == listener.address) group.insert(one.cookie);
+    if (one.peer.port == 0 && one.address == listener.address) group.insert(one.cookie);
   }
 }
 

@@ -6,6 +6,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
+
 #include "fabric/tables/hold.h"
 #include "io/udp_listeners.h"
 #include "kernel/host_maps.h"
@@ -24,6 +26,8 @@ class OwnListeners {
 
   // For an agent with new maps, whose numbers must be newer than these holds.
   void resume(std::span<const Hold> holds);
+  // A server may bind its socket to one. Any thread may call this.
+  void set_uplinks(uint32_t v4, uint32_t v6);
   Found find(const Endpoint& server);
   // Whether the hold's socket is still open, or one that is connected to its client. Several may share a
   // port.
@@ -38,6 +42,7 @@ class OwnListeners {
  private:
   bpf::HostState& state_;
   UdpListeners listeners_;
+  std::array<std::atomic<uint32_t>, 2> uplinks_{};  // By whether they are IPv4's.
   absl::flat_hash_map<Endpoint, Found> found_;
   absl::flat_hash_map<uint16_t, std::vector<UdpListener>> at_ports_;
   absl::flat_hash_map<Endpoint, absl::flat_hash_set<uint32_t>> groups_;

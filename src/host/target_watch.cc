@@ -21,7 +21,7 @@ TargetWatch::Addresses TargetWatch::start(const Addresses& addresses) {
     if (!addresses.contains(station.address)) continue;
     Server& server = servers_[station.address] = {
         .station = station, .answered_at = clock_now(), .seen_at = std::chrono::steady_clock::now()};
-    if (station.link == 0 || netlink_.find_guest_link(station.link)) continue;
+    if (!has_lost_device(station)) continue;
     note_gone(server);
     gone.insert(station.address);
   }
@@ -77,20 +77,24 @@ void TargetWatch::look() {
   for (const TargetNews& gone : take_to_forget()) netlink_.forget_neighbour(gone.device, gone.address);
   if (servers_.empty()) return save();
   if (!calls_) calls_.emplace();
+  macvlans_.reset();
   const std::map<unsigned, Device> devices = list_devices();
   const Time now = clock_now();
   calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));
   for (auto& [address, server] : servers_) {
-    const unsigned link = server.station.link;
-    if (link != 0 && !devices.contains(link) && !netlink_.find_guest_link(link)) note_gone(server);
+    if (!devices.contains(server.station.link) && has_lost_device(server.station)) note_gone(server);
     const auto device = devices.find(server.station.link);
     const bool is_down = device != devices.end() && !device->second.is_up;
-    if (std::exchange(server.is_link_down, is_down) != is_down) tell(server, TargetNews::Kind::kOnlyLink);
-    if (now - server.asked_at < (server.unanswered > 0 ? kBetweenUnansweredCalls : kBetweenCalls)) continue;
+    if (std::exchange(server.is_link_down, is_down) != is_down) {
+      tell(server, TargetNews::Kind::kOnlyLink);
+    } else if (now - server.asked_at < (server.unanswered > 0 ? kBetweenUnansweredCalls : kBetweenCalls)) {
+      continue;
+    }
     if (server.unanswered > 0) judge(server, now);
     ask(server, devices, now);
   }
   calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));  // A container answers at once.
+  introduce_host(*calls_, devices);
   asked_since_ = now - kBetweenUnansweredCalls;
   save();
 }
@@ -119,37 +123,57 @@ void TargetWatch::on_answer(const NeighbourAnswer& answer) {
   if (found == servers_.end() || found->second.station.device != answer.device) return;
   Server& server = found->second;
   Station& station = server.station;
-  if (answer.hardware_address) {
-    const unsigned link = find_link(station, *answer.hardware_address);
-    const bool is_another = station.is_known && *answer.hardware_address != station.hardware_address;
-    // A link may also lead to a bridge with several containers, so the new address must be its end's own.
-    if (is_another && link != 0 && link == station.link &&
-        netlink_.find_peers_hardware_address(link) == answer.hardware_address) {
-      station.hardware_address = *answer.hardware_address;
-      is_saved_ = false;
-      netlink_.forget_neighbour(station.device, station.address);
-    } else if (is_another) {
-      // A proxy may answer too. So the first one must have missed a question, and a container yields only to
-      // another.
-      server.has_rival = true;
-      if ((server.unanswered < 2 && !server.is_link_down) || (station.link != 0 && link == 0)) return;
-      note_gone(server);
-    } else if (station.link != 0 && link != 0 && link != station.link) {
-      note_gone(server);  // Docker has made the hardware address from the IP address.
-    }
-    if (!station.is_known || (station.link == 0 && link != 0)) {
-      station = {answer.address, answer.device, link, *answer.hardware_address, true, true};
-      server.told.reset();
-      is_saved_ = false;
-    }
-  } else if (server.has_rival || !station.is_known) {
+  if (station.link == 0 && has_lost_device(station)) note_gone(server);
+  if (answer.hardware_address ? !identify(server, *answer.hardware_address)
+                              : server.has_rival || !station.is_known)
     return;
-  }
   server.has_rival = false;
+  if (server.unanswered > 1) returned_.push_back(station);
   server.unanswered = 0;
   server.answered_at = clock_now();
   server.seen_at = std::chrono::steady_clock::now() - (server.answered_at - server.asked_at);
   tell(server, TargetNews::Kind::kAnswers);
+}
+
+// A link that has been down may have lost either end's question for the other's hardware address. They would
+// ask again only after a second, by when a connection counts as unheard.
+void TargetWatch::introduce_host(const NeighbourCalls& calls, const std::map<unsigned, Device>& devices) {
+  for (const Station& station : std::exchange(returned_, {})) {
+    const std::optional<FoundRoute> route = netlink_.find_route(station.address);
+    const auto device = devices.find(station.device);
+    if (route && route->taken.device == station.device && device != devices.end())
+      calls.call(station.address, station.hardware_address, station.device, device->second, route->source);
+  }
+}
+
+// Notes who has answered. False if that answer does not count.
+bool TargetWatch::identify(Server& server, const HardwareAddress& heard) {
+  Station& station = server.station;
+  const unsigned link = find_link(station, heard);
+  const bool is_another = station.is_known && heard != station.hardware_address;
+  // A link may also lead to a bridge with several containers, so the new address must be its end's own.
+  if (is_another && link != 0 && link == station.link &&
+      netlink_.find_peers_hardware_address(link) == heard) {
+    station.hardware_address = heard;
+    is_saved_ = false;
+    netlink_.forget_neighbour(station.device, station.address);
+  } else if (is_another) {
+    // A proxy may answer too. So the first one must have missed a question, and a container yields only to
+    // another.
+    server.has_rival = true;
+    if ((server.unanswered < 2 && !server.is_link_down) || (station.link != 0 && link == 0)) return false;
+    note_gone(server);
+  } else if (station.link != 0 && link != 0 && link != station.link) {
+    note_gone(server);  // Docker has made the hardware address from the IP address.
+  }
+  if (!station.is_known || (station.link == 0 && link != 0)) {
+    const GuestDevice macvlan = link == 0 ? find_macvlan(heard) : GuestDevice{};
+    station = {station.address, station.device, link, heard, true, true, macvlan};
+    server.unanswered = 0;
+    server.told.reset();
+    is_saved_ = false;
+  }
+  return true;
 }
 
 // The host may itself be a guest, whose uplink leads to many.
@@ -160,6 +184,17 @@ unsigned TargetWatch::find_link(const Station& station, const HardwareAddress& h
   if (!netlink_.find_guest_link(link)) return 0;
   const std::optional<UsualRoute> usual = find_usual_route(netlink_, station.address.is_v4());
   return usual && usual->devices().contains(link) ? 0 : link;
+}
+
+// A change in a guest may interrupt the list, and leave its rest in the socket.
+GuestDevice TargetWatch::find_macvlan(const HardwareAddress& hardware_address) {
+  if (!macvlans_) macvlans_ = Netlink().list_guest_macvlans();
+  return macvlans_->count(hardware_address) == 1 ? macvlans_->find(hardware_address)->second : GuestDevice{};
+}
+
+bool TargetWatch::has_lost_device(const Station& station) {
+  return station.link != 0 ? !netlink_.find_guest_link(station.link)
+                           : station.macvlan.index != 0 && netlink_.has_gone(station.macvlan);
 }
 
 // One that has never answered may be unable to, so its silence counts only if Linux cannot find it either.

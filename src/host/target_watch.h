@@ -1,6 +1,6 @@
 // A container that is stopped, or loses its link, tells nobody. Linux goes on sending to it for up to a
 // minute, and the next container may get its address. So each target is asked twice a second whether it is
-// there, and is known again by its hardware address and by the host's end of its link.
+// there, and is known again by its hardware address and by its device.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -67,6 +67,7 @@ class TargetWatch {
     HardwareAddress hardware_address{};
     bool is_known = false;      // Those two are.
     bool has_answered = false;  // So has some container at this address.
+    GuestDevice macvlan{};      // One with no link may have this.
   };
   struct Server {
     Station station;
@@ -84,7 +85,11 @@ class TargetWatch {
   void take_wishes();
   std::vector<TargetNews> take_to_forget();
   void on_answer(const NeighbourAnswer& answer);
+  void introduce_host(const NeighbourCalls& calls, const std::map<unsigned, Device>& devices);
+  bool identify(Server& server, const HardwareAddress& heard);
   unsigned find_link(const Station& station, const HardwareAddress& hardware_address);
+  GuestDevice find_macvlan(const HardwareAddress& hardware_address);
+  bool has_lost_device(const Station& station);
   void judge(Server& server, Time now);
   bool still_sends(Server& server);
   bool has_moved(const Server& server) const;
@@ -99,6 +104,8 @@ class TargetWatch {
   Netlink netlink_;
   std::optional<NeighbourCalls> calls_;
   absl::flat_hash_map<IpAddress, Server> servers_;
+  std::optional<std::multimap<HardwareAddress, GuestDevice>> macvlans_;  // For one look.
+  std::vector<Station> returned_;  // They have answered after missing a question.
   bool is_saved_ = true;
   bool is_in_hurry_ = false;
   std::atomic<bool> is_started_ = false;

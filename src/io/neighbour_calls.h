@@ -24,9 +24,10 @@ class NeighbourCalls {
  public:
   NeighbourCalls();
 
-  // Without a hardware address, all on the link get the question.
+  // Without a hardware address, all on the link get the question. With one and a `sender`, the neighbour
+  // also learns where that is.
   void call(const IpAddress& address, const std::optional<HardwareAddress>& at, unsigned index,
-            const Device& device) const;
+            const Device& device, const IpAddress& sender = {}) const;
   // Also for the answers to other questions than ours.
   void read_answers(absl::FunctionRef<void(const NeighbourAnswer&)> on_answer) const;
 

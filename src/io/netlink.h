@@ -82,6 +82,12 @@ struct GuestLink {
   uint64_t received = 0;  // Packets, counted ahead of any filter or queue.
 };
 
+// A device in another network namespace.
+struct GuestDevice {
+  int32_t space = 0;  // Our number for that namespace.
+  int32_t index = 0;
+};
+
 struct TcFilter {
   uint16_t priority = 0;
   uint32_t handle = 0;
@@ -115,6 +121,9 @@ class Netlink {
   // 0 unless the device is a bridge that has heard this hardware address.
   unsigned find_bridge_port(unsigned device, const std::array<uint8_t, 6>& hardware_address);
   std::optional<GuestLink> find_guest_link(unsigned device);
+  // By hardware address, in the namespaces to which ours has moved a device.
+  std::multimap<std::array<uint8_t, 6>, GuestDevice> list_guest_macvlans();
+  bool has_gone(const GuestDevice& device);
   // That of the other end of a pair of devices, if it is in another namespace.
   std::optional<std::array<uint8_t, 6>> find_peers_hardware_address(unsigned device);
   // Those that IP packets meet, in their order.

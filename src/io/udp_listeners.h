@@ -14,7 +14,7 @@ namespace ff {
 struct UdpListener {
   uint32_t cookie = 0;  // Linux gives the next socket another.
   uint32_t user = 0;
-  uint16_t peer_port = 0;             // If it is connected.
+  Endpoint peer;                      // It has a port if it is connected.
   std::array<uint32_t, 4> address{};  // As it is bound.
 };
 
@@ -22,8 +22,8 @@ class UdpListeners {
  public:
   UdpListeners();
 
-  // One that takes new clients' datagrams there.
-  std::optional<UdpListener> find(const Endpoint& server) const;
+  // One that takes new clients' datagrams there, if they come in by that device.
+  std::optional<UdpListener> find(const Endpoint& server, uint32_t device = 0) const;
   // At any address. This is slow.
   std::vector<UdpListener> all_at(uint16_t port) const;
 

@@ -93,9 +93,11 @@ namespace ff::bpf {
       in_hand->flow.client != packet.destination)
     return false;
   const FlowTarget* known = find_flow_target(in_hand->flow);
-  if (known == nullptr || !known->is_mapped || !known->target.is_redirect()) return false;
+  if (known == nullptr || !known->target.is_redirect()) return false;
+  // The answer has another source if the host's NAT still knows the flow.
   hand.flow = in_hand->flow;
-  const int found = socket_state(skb, hand, packet.source);
+  hand.target = known->target;
+  const int found = socket_state(skb, hand, hand.target.server);
   return found != kNoSocket && found != BPF_TCP_LISTEN;
 }
 
@@ -108,6 +110,7 @@ inline IpAddress address_of(const bpf_sk_lookup& lookup, const uint32_t& v4, con
 
 // The host's NAT has forgotten a flow whose target is local. If it has since seen the server's packet, it
 // gives the player's another port, and if it cannot take up the flow again, it leaves the destination.
+// A packet that we have mapped gets another port too while a reload has removed our rule against tracking.
 inline bool is_misled(const FlowKey& flow, const Endpoint& client, const Endpoint& server, bool is_first) {
   FlowTarget* known = find_flow_target(flow);
   if (known == nullptr || known->target.origin != Origin::kLearnt || !known->target.is_local) return false;
@@ -153,13 +156,13 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
       guess_question(hand->peer, target.server);
     return SK_PASS;
   }
-  if (packet->kind == Watch::kTurned || packet->kind == Watch::kTurnedSyn) return SK_PASS;
+  if (packet->kind == Watch::kTurnedSyn) return SK_PASS;
   const bool is_first = !is_tcp || packet->kind == Watch::kSyn;
   if (packet->kind != Watch::kDirect && is_misled(flow, client, target.server, is_first)) {
     packet->kind = Watch::kMisled;
     return SK_DROP;
   }
-  if (!is_first) return SK_PASS;
+  if (!is_first || packet->kind == Watch::kTurned) return SK_PASS;
   if (packet->kind != Watch::kDirect && is_displaced(flow, target, 0)) return drop_displaced(*packet);
   const bool is_translated = target.server != flow.end;
   Noted noted = Noted::kNew;

@@ -14,3 +14,7 @@ def nobody_ended() -> Iterator[None]:
         yield
     except (ConnectionRefusedError, ConnectionResetError) as error:
         raise EndedError from error
+
+
+class PassedError(Exception):
+    """A packet has reached a server that it should not have."""

@@ -1,12 +1,13 @@
 """A container comes late, restarts or changes its addresses, and no player suffers more than it must."""
 
+import contextlib
 from collections.abc import Iterator
 
 import pytest
-from echo_matches import TOLD, Match, Player, answers, claim, is_claimed, matches_lab
+from echo_matches import TOLD, Match, Player, answers, backend_target, claim, is_claimed, matches_lab
 from harness import ECHO_PORT, Lab, let_nodes_look, readable, wait_until
 from running_clock import Stopwatch
-from strict_host import HOST, TCP, UDP, V4, exchange, flush_conntrack, nat_rules, restart_agent, shell
+from strict_host import HOST, TCP, UDP, V4, V6, exchange, flush_conntrack, nat_rules, restart_agent, shell
 
 
 @pytest.fixture(scope="module")
@@ -189,3 +190,78 @@ def test_a_claim_of_a_silent_address_does_not_vouch_for_its_last_container(lab: 
     change(following, "ip route add default via 172.17.0.1")
     claim(lab, 7431, ["172.17.0.30:7431"])
     assert old.ask() == TOLD
+
+
+@pytest.mark.parametrize(("family", "number", "gateway"), [(V4, 34, "172.17.0.1"), (V6, 35, "fd17::1")])
+def test_a_link_that_is_briefly_down_resets_nobody(lab: Lab, family: int, number: int, gateway: str) -> None:
+    """The container seeks its gateway meanwhile. It has several tries, for a busy machine."""
+    match = Match(lab, number)
+    match.claim(7400 + number)
+    match.wait_until_known()
+    change(
+        match, "sysctl -q net.ipv4.neigh.eth0.retrans_time_ms=60000 net.ipv6.neigh.eth0.retrans_time_ms=60000"
+    )
+    seek = f"ip neighbour flush dev eth0; echo >/dev/udp/{gateway}/9"
+    outage = f"""ip link set {match.link} down; sleep 0.3
+        nsenter -t {match.server.pid} -n bash -c '{seek}'; ip link set {match.link} up"""
+
+    def goes_on() -> bool:
+        change(match, "ip neighbour flush dev eth0")
+        player = Player(lab, TCP, 7400 + number, family)
+        if player.ask() != match.name:
+            return False
+        shell(lab, outage)
+        return player.ask() == match.name
+
+    wait_until(goes_on, "a connection goes on", patience_s=15)
+
+
+@pytest.mark.parametrize("is_claims", [True, False], ids=["claim", "backend"])
+def test_udp_flows_follow_their_server_from_the_host_to_its_first_target(lab: Lab, is_claims: bool) -> None:
+    match, port = Match(lab, 36 + is_claims), 7436 + is_claims
+    if is_claims:
+        claim(lab, port, [], f"--owner={match.name}")
+    player = Player(lab, UDP, port)
+    with contextlib.ExitStack() as stack:
+        with lab.open(V4, UDP, place=HOST) as first:
+            first.bind(("", port))
+            for number in range(20):
+                if number == 10:
+                    match.claim(port) if is_claims else stack.enter_context(
+                        backend_target(lab, match.targets)
+                    )
+                    let_nodes_look()
+                player.socket.send(b"move")
+                first.sendto(*first.recvfrom(10))
+                assert player.socket.recv(10) == b"move"
+        assert player.ask() == match.name
+
+
+def test_so_they_do_from_a_published_port(lab: Lab) -> None:
+    match = Match(lab, 38)
+    claim(lab, 7438, [], f"--owner={match.name}")
+    with nat_rules(lab, f"udp dport 7438 dnat ip to {match.targets[0]}"):
+        player = Player(lab, UDP, 7438)
+        assert answers([player] * 2) == {match.name}
+        match.claim(7438)
+    flush_conntrack(lab)
+    assert player.ask() == match.name
+
+
+def test_a_named_target_learns_that_its_ipv6_fragments_are_too_long(lab: Lab) -> None:
+    match = Match(lab, 39)
+    claim(lab, 7439, ["[fd17::39]:7439"])
+    player = lab.connect(V6, UDP, port=7439)
+    client = player.getsockname()[0]
+    device = shell(lab, f"ip route get {client}", "router").split(" dev ")[1].split()[0]
+    shell(lab, f"ip route add {client} dev {device} mtu lock 1400", "router")
+    with player, lab.open(V6, UDP, place=f"container 0 {match.name}") as server:
+        server.bind(("::", 7439))
+
+        def arrives() -> bool:
+            player.send(b"more")
+            server.sendto(bytes(3000), server.recvfrom(10)[1])
+            return bool(readable([player], 0.2)) and player.recv(4000) == bytes(3000)
+
+        wait_until(arrives, "a long reply", patience_s=5)
+    shell(lab, f"ip route delete {client}", "router")

@@ -1,18 +1,16 @@
 """Known issues of containers and of NAT on a game host."""
 
 import contextlib
+import json
 import subprocess
 from collections.abc import Iterator
 
 import pytest
-from echo_matches import TOLD, Match, Player, claim, matches_lab
-from harness import ECHO_PORT, Lab, readable
+from echo_matches import TOLD, Match, Player, answers, claim, is_claimed, matches_lab
+from harms import PassedError
+from harness import ECHO_PORT, Lab, readable, wait_until
 from one_host import SilenceError, firewall, require_device_type
-from strict_host import HOST, PORTS, TCP, UDP, shell, wait_for_hosts
-
-
-class PassedError(Exception):
-    pass
+from strict_host import HOST, PORTS, TCP, UDP, restart_agent, shell, wait_for_hosts
 
 
 @pytest.fixture(scope="module")
@@ -45,32 +43,58 @@ def test_known_issue_a_container_behind_a_gateway_is_missed_when_it_vanishes(lab
         raise SilenceError
 
 
-def on_macvlan(match: Match, number: int) -> str:
-    """A script that moves it there. Its IP and hardware addresses end in that number."""
-    return f"""ip link add link wire name inner address 02:42:ac:13:00:{number} type macvlan mode bridge
+def give_macvlan(match: Match, number: int) -> str:
+    """Its IP and hardware addresses end in that number. Returns a script that brings it up."""
+    script = f"""ip link add link wire name inner address 02:42:ac:13:00:{number} type macvlan mode bridge
         ip link set inner netns {match.server.pid}
-        nsenter -t {match.server.pid} -n sh -ec 'ip address add 172.19.0.{number}/24 dev inner
-            ip link set inner up; ip route replace default via 172.19.0.1'"""
+        nsenter -t {match.server.pid} -n ip address add 172.19.0.{number}/24 dev inner"""
+    shell(match.lab, script)
+    start = "ip link set inner up; ip route replace default via 172.19.0.1"
+    return f"nsenter -t {match.server.pid} -n sh -ec '{start}'"
 
 
-@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/known-issues.md")
-def test_known_issue_a_macvlan_container_that_is_replaced_passes_on_no_player(lab: Lab) -> None:
-    """It has several tries, since an agent that is stopped for too long ends the player."""
+@pytest.fixture(scope="module")
+def wire(lab: Lab) -> None:
     require_device_type("macvlan")
     script = """ip link add wire up type veth peer name socket; ip link set socket up
         ip link add link wire name shim up type macvlan mode bridge; ip address add 172.19.0.1/24 dev shim"""
     shell(lab, script)
-    for number in (10, 12, 14):
-        first, following = Match(lab, number), Match(lab, number + 1)
-        shell(lab, on_macvlan(first, number))
-        first.targets = [f"172.19.0.{number}:{ECHO_PORT}"]
-        wait_for_hosts(lab, 1)
-        first.claim(7450 + number)
-        player = Player(lab, UDP, 7450 + number)
-        assert player.ask() == first.name
-        first.wait_until_known()
-        with lab.frozen(lab.backend(0, 0)):
-            shell(lab, f"nsenter -t {first.server.pid} -n ip link del inner; {on_macvlan(following, number)}")
-        if (answer := player.ask()) == following.name:
-            raise PassedError
-        assert answer == TOLD
+
+
+def play_on_macvlan(lab: Lab, number: int) -> tuple[Player, str, str]:
+    """Also returns a script that gives its container's addresses to another, and one that removes it."""
+    first, following = Match(lab, number), Match(lab, number + 1)
+    shell(lab, give_macvlan(first, number))
+    first.targets = [f"172.19.0.{number}:{ECHO_PORT}"]
+    wait_for_hosts(lab, 1)
+    first.claim(7450 + number)
+    player = Player(lab, UDP, 7450 + number)
+    assert player.ask() == first.name
+    first.wait_until_known()
+    link = f"nsenter -t {first.server.pid} -n ip link"
+    return player, f"{link} set inner down; {give_macvlan(following, number)}", f"{link} delete inner"
+
+
+@pytest.mark.usefixtures("wire")
+def test_a_macvlan_container_is_told_from_its_successor_also_by_the_next_agent(lab: Lab) -> None:
+    player, replace, remove = play_on_macvlan(lab, 16)
+    restart_agent(lab)
+    assert player.ask() != TOLD
+    shell(lab, f"{replace}; {remove}")
+    wait_until(lambda: not is_claimed(lab, 7466), "its claim ends", patience_s=10)
+    assert player.ask() == TOLD
+
+
+@pytest.mark.usefixtures("wire")
+@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/known-issues.md")
+def test_known_issue_a_macvlan_container_that_is_replaced_passes_on_no_player(lab: Lab) -> None:
+    """It has several tries, since each must fit into the 900 ms for which the kernel goes on alone."""
+    for number in range(20, 40, 2):
+        player, replace, _ = play_on_macvlan(lab, number)
+        (first,) = answers([player] * 20)
+        with lab.frozen(lab.backend(0, 0)), contextlib.suppress(ConnectionError):
+            shell(lab, replace)
+            player.take_unread()
+            player.socket.send(b"who")
+            if readable([player.socket], 0.3) and json.loads(player.socket.recv(200))["number"] != first:
+                raise PassedError

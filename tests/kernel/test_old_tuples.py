@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 from echo_matches import TOLD, Match, Player, answers, at, claim, matches_lab
-from harness import ECHO_PORT, Lab, wait_until
+from harness import ECHO_PORT, Lab, readable, wait_until
 from one_host import firewall
-from strict_host import HOST, PORTS, TCP, UDP, V4, V6, flush_conntrack, nat_rules, restart_agent
+from strict_host import HOST, PORTS, TCP, UDP, V4, V6, flush_conntrack, nat_rules, restart_agent, shell
 
 BOX = "container 0 0"
 
@@ -107,6 +107,8 @@ def test_a_redirect_outlives_a_restart_and_a_flush_though_untracked_packets_are_
     with firewall(lab, HOST, "input", f"th dport {ECHO_PORT} ct state untracked {verdict}"):
         players = [Player(lab, kind, PORTS["redirect"], family) for kind in (TCP, UDP) for family in (V4, V6)]
         assert answers(players * 2) == {0}
+        restart_agent(lab)
+        assert answers(players * 2) == {0}
         for fault in (restart_agent, flush_conntrack):
             flush_conntrack(lab)
             fault(lab)
@@ -119,3 +121,19 @@ def test_a_rule_that_rejects_tracked_packets_too_still_ends_such_a_connection(la
     restart_agent(lab)
     with firewall(lab, HOST, "input", f"tcp dport {ECHO_PORT} reject with tcp reset"):
         assert player.ask() == TOLD
+
+
+def test_a_redirect_outlives_a_restart_and_then_a_reload(lab: Lab) -> None:
+    players = [Player(lab, kind, PORTS["redirect"], family) for kind in (TCP, UDP) for family in (V4, V6)]
+    assert answers(players) == {0}
+    restart_agent(lab)
+    remove = "add table inet flowfabric; delete table inet flowfabric"
+    rule = shell(lab, "nft list table inet flowfabric")
+    for _ in range(3):
+        shell(lab, f"nft '{remove}'")
+        for player in players[:2]:
+            player.socket.send(b"!")
+        readable([], 0.05)
+        shell(lab, f"nft '{remove}; {rule}'")  # A busy agent may be slow to do so.
+        assert [player.socket.recv(1) for player in players[:2]] == [b"!"] * 2
+        assert answers(players) == {0}

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import pytest
 from echo_matches import TOLD, Match, Player, answers, claim, hand_over, is_claimed, matches_lab
-from harms import EndedError
+from harms import EndedError, PassedError
 from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
 from one_host import SilenceError
 from strict_host import HOST, UDP, V4, V6, agent_status, nat_rules, restart_agent, shell
@@ -82,6 +82,16 @@ def test_a_claimant_and_another_user_get_no_players_of_a_server_that_had_no_clai
         for old, successor in zip(players, (claimant, stranger), strict=True):
             join(lab, successor)
             assert_told(old, successor)
+
+
+def test_nor_does_one_that_binds_to_the_uplink_or_connects_to_a_client_with_their_port(lab: Lab) -> None:
+    with listen(lab, 7486) as first:
+        first.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
+        players = join(lab, first)
+    with listen(lab, 7486, NOBODY) as successor, listen(lab, 7486, NOBODY) as connected:
+        successor.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
+        connected.connect(("::1", players[0].socket.getsockname()[1]))
+        assert_told(players, successor)
 
 
 def test_a_server_that_claims_late_and_opens_another_socket_keeps_its_players(lab: Lab) -> None:
@@ -212,3 +222,36 @@ def test_known_issue_a_server_that_claims_late_and_then_restarts_keeps_its_playe
         if readable([players[0].socket, restarted], 10) == [players[0].socket]:
             raise EndedError
         assert restarted.recv(10) == b"move"
+
+
+@pytest.mark.parametrize(
+    ("place", "port", "sends"),
+    [("container 0 0", 7487, True), (HOST, 7489, False)],
+    ids=["container", "host"],
+)
+def test_the_next_match_at_a_target_gets_no_players_of_the_last_ones_port(
+    lab: Lab, place: str, port: int, sends: bool
+) -> None:
+    targets = [f"{lab.backend(0, 0)['address'] if place == HOST else '172.17.0.2'}:{port + 100}"]
+    with lab.open(V4, UDP, place=place) as first:
+        first.bind(("", port + 100))
+        claim(lab, port, targets, "--owner=first")
+        play(first, players := [Player(lab, UDP, port)])
+    claim(lab, port, targets, "--owner=first", ttl_s=1)
+    wait_until(lambda: not is_claimed(lab, port), "the claim lapses")
+    if sends:
+        assert answers(players) == {TOLD}
+    claim(lab, port + 1, targets, "--owner=next")
+    let_nodes_look()
+    with lab.open(V4, UDP, place=place) as following:
+        following.bind(("", port + 100))
+        players[0].take_unread()
+        players[0].socket.send(b"move")
+        if following in readable([players[0].socket, following], 10):
+            raise PassedError
+        assert answers(players) == {TOLD}
+
+
+@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/known-issues.md")
+def test_known_issue_nor_does_it_get_a_quiet_player_in_a_container(lab: Lab) -> None:
+    test_the_next_match_at_a_target_gets_no_players_of_the_last_ones_port(lab, "container 0 0", 7491, False)

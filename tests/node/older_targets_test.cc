@@ -35,7 +35,7 @@ class OlderTargets : public testing::Test {
     std::vector<std::string> servers;
     for (const Hold& hold : holds_) {
       const ServerRecord* record = records.find(bpf::port_of(hold.flow), hold.server_number);
-      servers.push_back(record != nullptr ? record->target.server.to_string() : "own");
+      servers.push_back(record != nullptr && record->is_away() ? record->target.server.to_string() : "own");
     }
     return servers;
   }
@@ -53,6 +53,14 @@ TEST_F(OlderTargets, EachConnectionKeepsItsServer) {
   remove_older_targets(folder_);
   EXPECT_FALSE(exists(folder_ / "port-targets"));
   EXPECT_EQ(servers_after_a_start(), expected_);
+}
+
+TEST_F(OlderTargets, AUdpFlowThatIsOlderThanItsPortsClaimMayHaveFollowedThat) {
+  ServerRecords records(folder_);
+  convert_older_targets(config_, holds_, records);
+  const ServerRecord* record = records.find(bpf::port_of(holds_[5].flow), holds_[5].server_number);
+  ASSERT_NE(record, nullptr);
+  EXPECT_NE(record->claim, 0U);
 }
 
 TEST_F(OlderTargets, SoItDoesIfTheAgentIsKilledHalfWay) {
