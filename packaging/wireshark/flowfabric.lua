@@ -108,6 +108,8 @@ local MESSAGES = {
   { "Outdated", "sequence" },
   { "Present", "is_answer" },
   { "Resent", "flow:flow isn is_question" },
+  { "Crowded", "flow:flow" },
+  { "Forget", "flow:flow host floor:ballot spread" },
 }
 local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.

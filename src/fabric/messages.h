@@ -26,14 +26,14 @@ using All =
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
             ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
-            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent>;
+            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, Crowded, Forget>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
 constexpr uint8_t kKindsKnownToAll = 90;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
-                              GetRoster, Enrolled, Pass>;
+                              GetRoster, Enrolled, Pass, Crowded>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
 using OnlyForStartup = mp_list<Roster, Outdated>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
@@ -59,7 +59,7 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 // How long a message may wait for others to share a datagram with.
 template <typename Message>
 constexpr Duration kPatience =
-    kIn<Message, mp_list<Confirmed, Finished, Release, Told>>                    ? 25ms
+    kIn<Message, mp_list<Confirmed, Finished, Release, Forget, Told>>            ? 25ms
     : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
                                                                                  : 0ms;
 

@@ -355,6 +355,15 @@ TEST(OlderTable, ThatHasTheLastBeatGivesNoFlowAway) {
   }
 }
 
+// Its clients may have been sending there.
+TEST(OlderTable, NorAfterASitesLongSilence) {
+  UnexposedTable host;
+  host.fabric.frozen = {3, 6};
+  host.fabric.run_for(kUdpIdle + 60s);
+  host.send_again();
+  EXPECT_EQ(host.fabric.holds(5) + host.fabric.holds(6), host.elsewhere) << "a second server";
+}
+
 TEST(OlderTable, NorDoesTheNextAgentThoughItHasAWitness) {
   UnexposedTable host;
   host.fabric.crash_agent(DoubtedTable::kHost);

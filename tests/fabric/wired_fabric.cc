@@ -100,6 +100,11 @@ void WiredFabric::brief(Agent& agent) const {
   agent.set_backends({LocalBackend{}});
 }
 
+void WiredFabric::from_player(uint32_t id, Bytes packet) {
+  ingress_ = id;
+  forwarder(id).on_player_packets({&packet, 1}, now, now);
+}
+
 void WiredFabric::answer_as_server(const Packet& packet, uint32_t isn) {
   if (packet.flow.is_tcp() && !packet.is_syn()) return;
   std::array<uint8_t, kMaxHeaderBytes> room{};
@@ -240,6 +245,7 @@ uint64_t WiredFabric::count(std::string_view family) const {
 }
 
 void WiredFabric::send_datagram(const Endpoint& to, Bytes datagram) {
+  if (cut_off.contains(running_ != 0 ? running_ : ingress_) != cut_off.contains(to.port)) return;
   const std::vector<int>& round_trips_ms = shape_.round_trips_ms[node_in(shape_, to.port).site];
   const Duration takes = round_trips_ms[node_in(shape_, running_ != 0 ? running_ : to.port).site] * 500us;
   tapped.push_back({to.port, {datagram.begin(), datagram.end()}, now, takes});

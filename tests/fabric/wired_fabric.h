@@ -57,7 +57,7 @@ class WiredFabric final : fuzzing::Unplugged {
   explicit WiredFabric(size_t max_flows = 50'000, std::optional<size_t> max_holds = std::nullopt,
                        Shape shape = {});
 
-  void from_player(uint32_t id, Bytes packet) { forwarder(id).on_player_packets({&packet, 1}, now, now); }
+  void from_player(uint32_t id, Bytes packet);
   // The server accepts a SYN, with this ISN, and answers a datagram.
   void answer_as_server(const Packet& packet, uint32_t isn);
   void from_server(const Flow& flow, Owned packet);
@@ -90,6 +90,7 @@ class WiredFabric final : fuzzing::Unplugged {
   Time now = fuzzing::kStart;
   std::set<uint32_t> frozen;     // These nodes neither run nor receive.
   std::set<uint32_t> paused;     // These do not run, and their datagrams wait for them.
+  std::set<uint32_t> cut_off;    // These and the others do not hear each other.
   bool has_lossy_links = false;  // Between the agents and their servers.
   // If set, it takes the place of a forwarder's tick, and reads the datagrams that have come for it.
   std::function<void(uint32_t id, std::deque<Owned>& datagrams)> packet_loop;
@@ -116,6 +117,7 @@ class WiredFabric final : fuzzing::Unplugged {
   Shape shape_;
   size_t max_holds_;
   uint32_t running_ = 0;
+  uint32_t ingress_ = 0;  // Of the last player's packet.
   std::shared_ptr<const Membership> membership_;
   std::vector<std::deque<Owned>> unread_{2 * shape_.forwarders()};
   std::multimap<Time, size_t> arrivals_;  // Of `tapped`, like the next.

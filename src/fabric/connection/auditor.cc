@@ -43,8 +43,11 @@ bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
 
 }  // namespace
 
-Auditor::Auditor(Node& node, Votes& votes)
-    : node_(node), votes_(votes), sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
+Auditor::Auditor(Node& node, Votes& votes, HomeLimits& limits)
+    : node_(node),
+      votes_(votes),
+      limits_(limits),
+      sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
 
 // No datagram shows whether it is of the old flow or a new one. Only the operator can say when the old are
 // over.
@@ -78,6 +81,13 @@ bool Auditor::may_be_in_use(const Flow& flow) const {
          (node_.now() < split_counts_until_ && !udp_timeout_of(node_.settings.services, flow));
 }
 
+// It may be an overdue UDP flow's, and new flows need its room.
+bool Auditor::is_in_the_way(const Flow& flow, const Vote& vote) const {
+  if (flow.is_tcp() || vote.ballot() + kUdpIdle > node_.clocks.ballot()) return false;
+  const std::optional<ServiceId> service = node_.services.find(flow);
+  return service ? short_of_room_[*service] : short_of_room_.all();
+}
+
 // A host that is not known to have stopped may be cut off, and still be answering.
 bool Auditor::may_go(const Flow& flow, NodeId host) {
   if (node_.peers.forgotten(host)) return !node_.peers.may_be_missing(host);
@@ -94,8 +104,7 @@ Time Auditor::tick() {
     busy_until_ = node_.now() + kAnswerDue;
   // A client may be sending at any silent site. But a short split is no worse than a lost packet.
   const Peers& peers = node_.peers;
-  if (peers.has_quorum() && !peers.misses_a_site([&](SiteId site) { return peers.site_alive(site); }))
-    every_site_seen_at_ = node_.clocks.awake();
+  if (peers.has_quorum() && !peers.misses_a_site()) every_site_seen_at_ = node_.clocks.awake();
   if (node_.clocks.awake() - every_site_seen_at_ >= kLinger)
     split_counts_until_ = node_.now() + kRetirementWait;
   return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
@@ -150,6 +159,7 @@ size_t Auditor::audit(ShardId shard) {
   const uint32_t laps = votes_.table().size() <= kSmallTable ? kLapsPerSlowAuditIfSmall : kLapsPerSlowAudit;
   const uint32_t turns = take_turns(shard, turn);
   if (turns == 0) return 0;
+  short_of_room_ = limits_.services_short_of_room();
   bool looks_again = false;
   size_t inactive = 0;
   size_t udp = 0;
@@ -168,11 +178,15 @@ size_t Auditor::audit(ShardId shard) {
     if (silent || host == nullptr) return true;
     if (vote.heard) vote.heard = false;
     has_misdated |= is_misdated(vote, now);
-    const bool slow_turn = ((turn + flow.client_port) & (laps - 1)) < turns;
+    const bool must_go = short_of_room_.any() && is_in_the_way(flow.unpack(), vote);
+    const bool hurries = must_go && vote.finished && node_.now() < split_counts_until_;
+    const bool slow_turn =
+        ((turn + flow.client_port) & ((hurries ? kLapsPerSlowAuditIfSmall : laps) - 1)) < turns;
     if (is_due(vote, now, slow_turn)) {
       vote.disputed = false;
       node_.counters.add(Counter::kAudits);
-      node_.transport.send(*host, msg::Query{0, flow.unpack()});
+      must_go ? node_.transport.send(*host, msg::Crowded{flow.unpack()})
+              : node_.transport.send(*host, msg::Query{0, flow.unpack()});
     }
     return true;
   };

@@ -11,7 +11,7 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   follow_blocks();
   view.tick(fresh_view);
   tcp.brake.tick();
-  kept_votes.tick(node.now(), view.quorum_in_sight());
+  kept_votes.tick(node.now(), view.quorum_in_sight(), view.has_lately_missed_a_site());
   shed_flows.tick(view.has_long_missed_a_site());
   const bool lends = host_is_sound && !tcp.brake.is_on();
   lent.tick(lends ? std::min(node.now() + kKernelLease, table.header().fenced_at) : Time{});
@@ -22,6 +22,18 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   expiry.end_dropped(is_in_order);
   tcp.lost_resets.tick(is_in_order);
   return std::min({homes.tick(), listing.tick(), expiry.tick(), admission.limits().tick()});
+}
+
+// The floor spares the vote of a client that has come back lately, and found no room.
+bool Gate::gives_up(Peer& home, const Flow& flow) {
+  if (!table.header().minimums_read || !view.quorum_in_sight() || kept_votes.may_lack(flow) ||
+      node.rules.blocks(flow))
+    return false;
+  Hold* hold = table.find(node.hasher.key(flow));
+  if (hold != nullptr ? !expiry.drop_if_overdue(*hold) : !shed_flows.may_have(flow)) return false;
+  const Ballot floor = std::max(node.clocks.ballot(), Ballot::kNone + kUdpIdle) - kUdpIdle;
+  node.transport.send(home, msg::Forget{flow, node.self.id, floor, true});
+  return true;
 }
 
 void Gate::on_lost_server(const Flow& flow) {

@@ -16,10 +16,10 @@ Home::Home(Node& node, LedgerMemory* ledger)
       seats_(node, [this](ShardId shard, Seat before) { on_seats_changed(shard, before); }),
       votes_(node.hasher, node.clocks, node.settings.max_flows, node.settings.max_udp_flows),
       vote_log_(node, seats_, votes_, ledger, [this](const Key& key) { auditor_.on_packet(key); }),
-      transfers_(node, seats_, votes_, vote_log_),
+      transfers_(node, seats_, votes_, vote_log_, forgotten_),
       route_fetch_(node, seats_, transfers_),
       pages_(node),
-      auditor_(node, votes_) {}
+      auditor_(node, votes_, limits_) {}
 
 // A home that has left the panel would never hear of the release of its other votes.
 void Home::on_seats_changed(ShardId shard, Seat before) {
@@ -42,6 +42,9 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     node_.ask_about(propose.host, from);
   }
   if (objects_for_claim(from, key, propose)) return;
+  if (!key.flow.is_tcp() && forgotten_.is_in_use() && votes_.best_vote(key) == nullptr &&
+      forgotten_.may_include(propose))
+    return node_.transport.send(from, msg::Deny{propose.id, NodeId::kNone});
   const Votes::Outcome outcome =
       votes_.vote(key, propose, [this](NodeId rival) { return node_.peers.stopped(rival); });
   overflowed_ |= !outcome.granted && outcome.rival == NodeId::kNone;
@@ -168,6 +171,7 @@ void Home::make_room_for_shard(const msg::Page& page) {
 void Home::on_page(Peer& from, const msg::Page& page) {
   if (!transfers_.in_progress(page.shard) && !route_fetch_.inherits(page.shard)) return;
   make_room_for_shard(page);
+  if (!from.is_host && page.cover.doubted_s > 0 && !transfers_.caught_up(page.shard)) forgotten_.note_some();
   const bool wants_only_routes = transfers_.only_refreshes(page.shard);
   for (const msg::Listed& listed : page.entries) {
     // It may be stale, and its host cannot release it. At enough homes it would block the tuple.
@@ -196,6 +200,12 @@ void Home::on_release(const msg::Release& release) {
   const Key key = node_.hasher.key(release.flow);
   spread(key.shard, release.host, release);
   if (votes_.release(key, release.host, release.floor)) node_.counters.add(Counter::kVoteReleased);
+}
+
+void Home::on_forget(const msg::Forget& forget) {
+  forgotten_.note_some();
+  spread(node_.hasher.key(forget.flow).shard, forget.host, forget);
+  on_release({forget.flow, forget.host, forget.floor, false});
 }
 
 // Other homes may have missed the release too, and new ones would copy the vote back from them. A lookup
@@ -292,6 +302,7 @@ void Home::on_sole_copy(Peer& from, const msg::Copy& copy, Revision line) {
 
 bool Home::list(const msg::Copy& copy, msg::Page& whole) {
   if (seats_.epoch(copy.shard) != copy.epoch) return false;
+  if (forgotten_.any()) whole.cover.doubted_s = msg::kWhileASiteIsSilent;
   if ((copy.id & kOfALedger) != 0) return vote_log_.lend(copy.shard, whole.entries);
   if (!transfers_.caught_up(copy.shard) && !transfers_.sole_witness().keeps_votes(copy.shard)) return false;
   votes_.table().scan(copy.shard, [&](const auto& flow, const Vote& vote) {
@@ -303,6 +314,7 @@ bool Home::list(const msg::Copy& copy, msg::Page& whole) {
 void Home::tick() {
   waiters_.tick();
   bars_.tick();
+  forgotten_.tick();
   notice_absence();
 }
 

@@ -30,6 +30,7 @@ class Home {
   void on_finished(const msg::Finished& finished);
   void on_half_open(const msg::HalfOpen& news);
   void on_release(const msg::Release& release);
+  void on_forget(const msg::Forget& forget);
   void on_absent(const Peer& host, const msg::Absent& absent);
   void on_read(Peer& from, const msg::Read& read, Channel channel);
   void on_closed(const msg::Closed& closed);
@@ -63,7 +64,7 @@ class Home {
   // All but the votes' table, which a VoteCopier has carried before.
   void serialize(Archive& archive) {
     archive(votes_, seats_, vote_log_, transfers_, depositor_, auditor_, waiters_, bars_, overflowed_,
-            cut_off_, in_touch_at_, woke_at_, must_reach_);
+            cut_off_, in_touch_at_, woke_at_, must_reach_, forgotten_);
   }
 
  private:
@@ -93,15 +94,16 @@ class Home {
   Seats seats_;
   Votes votes_;
   VoteLog vote_log_;
+  ForgottenFlows forgotten_{node_};
   Transfers transfers_;
   RouteFetch route_fetch_;
   PageServer pages_;
+  HomeLimits limits_{node_, votes_};
   Auditor auditor_;
   Depositor depositor_{node_, seats_, transfers_, votes_};
   RouteWaiters waiters_{node_};
   HalfOpenHolds half_open_;
   Bars bars_{node_};
-  HomeLimits limits_{node_, votes_};
   std::deque<Early> early_;
   uint64_t changes_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.

@@ -19,7 +19,8 @@ struct Fragment {  // To the forwarder that joins this packet's pieces.
   Ballot received;
   Bytes packet;
 };
-struct Open {  // Asks the local home to run a round.
+constexpr uint32_t kStranded = 1;  // As a UDP round's `isn`: see fabric/recovery/stranded_clients.h.
+struct Open {                      // Asks the local home to run a round.
   uint64_t id;
   Flow flow;
   uint32_t isn;
@@ -145,6 +146,15 @@ struct HalfOpen {  // Whether that hold's handshake is overdue: see fabric/conne
   bool spread;
 };
 struct Release {
+  Flow flow;
+  NodeId host;
+  Ballot floor;
+  bool spread;
+};
+struct Crowded {  // As a home's Query, but the host gives the UDP flow up if only a silent site keeps it.
+  Flow flow;
+};
+struct Forget {  // The answer, if it has. The flow is not known to have ended.
   Flow flow;
   NodeId host;
   Ballot floor;

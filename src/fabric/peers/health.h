@@ -60,6 +60,9 @@ class PeerHealth {
     }
     return false;
   }
+  bool misses_a_site() const {
+    return misses_a_site([this](SiteId site) { return site_alive(site); });
+  }
 
   // What we hear for ourselves overrules the monitors.
   Health health(const Peer& peer) const {

@@ -16,6 +16,10 @@ uint64_t bits_of(const Key& key) {
 
 void ShedFlows::add(const Key& key) {
   words_[key.hash] |= bits_of(key);
+  begin();
+}
+
+void ShedFlows::begin() {
   end_at_ = node_.clocks.awake() + kUdpIdle;
   header_.has_shed_flows = 1;
   order_stores();

@@ -19,6 +19,10 @@ class ShedFlows {
 
   // Before the hold goes.
   void add(const Key& key);
+  void add_unknown() {
+    knows_all_ = false;
+    begin();
+  }
   bool any() const { return header_.has_shed_flows != 0; }
   bool may_have(const Flow& flow) const { return any() && matches(flow); }
   // A client has sent on a tuple with no hold. One that goes on so has been refused, and keeps the shed flows
@@ -28,6 +32,7 @@ class ShedFlows {
   void tick(bool clients_may_be_unheard);
 
  private:
+  void begin();
   bool matches(const Flow& flow) const;
 
   const Node& node_;

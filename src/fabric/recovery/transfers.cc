@@ -17,11 +17,12 @@ void Transfers::Source::receive(const msg::Page& page) {
   slow = false;
 }
 
-Transfers::Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log)
+Transfers::Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log, ForgottenFlows& forgotten)
     : node_(node),
       seats_(seats),
       votes_(votes),
       vote_log_(vote_log),
+      forgotten_(forgotten),
       sole_witness_(node, seats),
       former_holders_(node.settings.shards),
       standings_(node.settings.shards),
@@ -240,8 +241,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
     if (!transfer.hosts) transfer.due = {};
   }
   if (!transfer.hosts) return;
-  if (transfer.awaits_every_site &&
-      node_.peers.misses_a_site([&](SiteId site) { return node_.peers.site_alive(site); }))
+  if (transfer.awaits_every_site && node_.peers.misses_a_site())
     transfer.doubted_until = node_.clocks.awake() + kUdpIdle + kLinger + kMargin;
   recall_hosts(shard, transfer);
   lists_awaited_ -= transfer.lists_awaited;
@@ -409,7 +409,11 @@ void Transfers::time_absences() {
   absences_.watch(awaited_hosts());
   for (uint32_t index = 0; index < transfers_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
-    if (waits_out(shard) != NodeId::kNone) vigils_.keep(shard);
+    const bool listens = waits_out(shard) != NodeId::kNone;
+    if (listens) vigils_.keep(shard);
+    // Neither wait hears a client at a silent site.
+    if ((listens || (in_progress(shard) && is_doubted(*transfers_[shard]))) && node_.peers.misses_a_site())
+      forgotten_.note_some();
   }
 }
 

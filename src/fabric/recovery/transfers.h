@@ -11,6 +11,7 @@
 
 #include "fabric/recovery/long_absences.h"
 #include "fabric/recovery/sole_witness.h"
+#include "fabric/recovery/stranded_clients.h"
 #include "fabric/recovery/vigils.h"
 #include "fabric/tables/pages.h"
 #include "fabric/tables/vote_log.h"
@@ -23,7 +24,7 @@ constexpr uint64_t kOfALedger = uint64_t{1} << 62;  // In a copy's id.
 
 class Transfers {
  public:
-  Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log);
+  Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log, ForgottenFlows& forgotten);
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
@@ -155,6 +156,7 @@ class Transfers {
   Seats& seats_;
   Votes& votes_;
   VoteLog& vote_log_;
+  ForgottenFlows& forgotten_;
   SoleWitness sole_witness_;
   LongAbsences absences_{node_};
   Vigils vigils_{node_};

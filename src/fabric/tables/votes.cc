@@ -12,6 +12,9 @@ void forget_connection(Vote& vote) { vote.has_server_isn = vote.finished = false
 // A host's number for the client includes the data of a Fast Open SYN.
 bool is_same_syn(const Vote& vote, uint32_t hosts_isn) { return hosts_isn - vote.isn <= kLargestVotedSyn; }
 
+// A UDP round may have a mark there.
+uint32_t isn_of(const msg::Propose& propose) { return propose.flow.is_tcp() ? propose.isn : 0; }
+
 void learn_isns(Vote& vote, Isns isns) {
   if (!isns.known) return;
   if (vote.has_isn && !is_same_syn(vote, isns.client)) return forget_connection(vote);
@@ -83,7 +86,7 @@ void Votes::tell_all(const Key& key) {
 Votes::Outcome Votes::vote_first(const Key& key, const msg::Propose& propose) {
   Counts& counts = by_shard_[key.shard];
   const Vote vote{.host = propose.host,
-                  .isn = propose.isn,
+                  .isn = isn_of(propose),
                   .server_isn = key.flow.is_tcp() ? 0 : static_cast<uint32_t>(propose.ballot),
                   .ballot_ms = static_cast<uint64_t>(propose.ballot),
                   .has_isn = true,
@@ -126,7 +129,7 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
   } else if (own->ballot() != propose.ballot) {
     own->of_one_round = false;
   }
-  keep_highest(key, *own, propose.ballot, true, propose.isn);
+  keep_highest(key, *own, propose.ballot, true, isn_of(propose));
   has_rivals ? tell_all(key) : tell(key, *own);
   return {.granted = true, .may_be_old = !key.flow.is_tcp() && !own->of_one_round};
 }
