@@ -11,3 +11,15 @@
 **Failed.** Locking the copy's MTU, so that routers split the datagrams. Sends with `UDP_SEGMENT` then failed with `EMSGSIZE`, and a socket that forbids fragments would still have learnt nothing.
 
 **Tests.** `test_a_wildcard_udp_server_learns_a_narrow_paths_mtu`, and the one after it.
+
+## A connected IPv6 socket
+
+**Found by** a model-labelled tester of clients: none of 50 long replies arrived.
+
+**Cause.** The socket kept the agent's copy of the default route from `connect`, and Linux noted the MTU at the original.
+
+**Fix.** An IPv6 "too big" makes the agent replace its copies. Each socket then looks its route up again, now with a source, and finds the original.
+
+**Cost.** The long replies of up to 200 ms are lost, and not only the first.
+
+**Test.** `test_so_does_one_of_ipv6`.

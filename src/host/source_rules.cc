@@ -138,6 +138,12 @@ uint32_t SourceRules::learnt_mtu(const IpAddress& to) {
 
 void SourceRules::follow_mtus(absl::flat_hash_set<IpAddress> paths) {
   constexpr Duration kBetweenReviews = 10s;  // Linux forgets after ten minutes.
+  // A connected IPv6 socket keeps the copy until that is replaced. It has a source by then, and so finds the
+  // original.
+  if (absl::erase_if(paths, [](const IpAddress& address) { return !address.is_v4(); }) > 0) {
+    copied_.erase(false);
+    restore(false, detours_[false]);
+  }
   std::map<uint32_t, IpAddress> tables;
   for (uint32_t number = 0; number < services_.size(); ++number) {
     if (const std::optional<IpAddress> source = source_for(services_[number], true))

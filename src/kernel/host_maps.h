@@ -165,6 +165,7 @@ constexpr uint32_t kShownPriority = 0x7000'0002;
 
 // The type and code of an ICMP error for a packet that must not be split.
 constexpr uint16_t kTooBig = 0x0304;
+constexpr uint16_t kTooBigV6 = 0x0200;
 
 // A flow's packets in a row that the host has dropped.
 struct Drops {

@@ -438,3 +438,18 @@ def test_a_containers_spectator_whose_keepalives_are_dropped_goes_on(lab: Lab) -
         firewall(lab, HOST, "forward", "udp dport 7000 udp length 8 drop"),
     ):
         stream_beside(b"", udp, server)
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionRefusedError, reason="journal/full-accept-queue.md")
+def test_known_issue_a_client_waits_for_room_in_the_accept_queue(lab: Lab) -> None:
+    with lab.open(AF_INET, place=HOST) as listener:
+        listener.bind(("", 7529))
+        listener.listen(0)
+        with lab.connect(AF_INET, port=7529), lab.open(AF_INET) as second:
+            assert readable([listener], 10)
+            second.setblocking(False)
+            second.connect_ex((lab.vips[AF_INET], 7529))
+            if readable([second], 3):
+                second.recv(1)
+            for _ in range(2):
+                listener.accept()[0].close()

@@ -7,7 +7,7 @@ import itertools
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
-from socket import AF_INET, IPPROTO_IP, SO_MARK, SOCK_DGRAM, SOL_SOCKET, socket
+from socket import AF_INET, AF_INET6, IPPROTO_IP, SO_ERROR, SO_MARK, SOCK_DGRAM, SOL_SOCKET, socket
 
 import pytest
 from harms import nobody_ended
@@ -74,6 +74,33 @@ def test_a_wildcard_udp_server_learns_a_narrow_paths_mtu(lab: Lab) -> None:
     assert "mtu 1400" in shell(lab, HOST, "ip route show table 7200")
     restart_agent(lab, "ip route flush cache")
     wait_until(lambda: "mtu" not in shell(lab, HOST, "ip route show table 7200"), "it forgets as Linux does")
+
+
+@pytest.mark.parametrize("connects", [False, True])
+def test_so_does_one_of_ipv6(lab: Lab, connects: bool) -> None:
+    def long_reply_arrives() -> bool:
+        for reply in (bytes(1400), b"short"):
+            server.send(reply) if connects else server.sendto(reply, address)
+        return bool(list(iter(functools.partial(player.recv, 1400), b"short")))
+
+    def is_served() -> bool:
+        server.getsockopt(SOL_SOCKET, SO_ERROR)
+        with contextlib.suppress(OSError):  # A connected socket is told of each error.
+            return long_reply_arrives()
+        return False
+
+    with (
+        lab.open(AF_INET6, SOCK_DGRAM, place=HOST) as server,
+        lab.connect(AF_INET6, SOCK_DGRAM, port=OWN_PORT) as player,
+    ):
+        route = shell(lab, "router", f"ip route get {player.getsockname()[0]}").split(" src ")[0]
+        shell(lab, "router", f"ip route add {route.replace('from ::', '')} mtu lock 1400")
+        server.bind(("", OWN_PORT))
+        player.send(b"more")
+        address = server.recvfrom(9)[1]
+        if connects:
+            server.connect(address)
+        wait_until(is_served, "a long reply arrives", patience_s=3)
 
 
 def test_so_does_one_that_forbids_fragments_and_is_asked_at_the_hosts_own_address(lab: Lab) -> None:

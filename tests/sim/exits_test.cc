@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 #include "tests/sim/unanswered.h"
 
@@ -30,9 +31,7 @@ struct Clouded : Steered {
     run_for(3s + 7ms * seed);
   }
 
-  void expect_all_in_time() {
-    run_for(4s);
-    EXPECT_EQ(reset(), 0);
+  Duration added_delay() {
     Duration added{};
     for (const Connection& connection : world.history.connections()) {
       const Duration direct = path_delay(world.plan, connection, 1);
@@ -41,6 +40,13 @@ struct Clouded : Steered {
       const Duration by_exit = world.plan.delay(1, exit) + path_delay(world.plan, connection, exit);
       added = std::max({added, sent.worst_delay - direct, replies.worst_delay - by_exit});
     }
+    return added;
+  }
+
+  void expect_all_in_time() {
+    run_for(4s);
+    EXPECT_EQ(reset(), 0);
+    const Duration added = added_delay();
     EXPECT_LE(added / 1ms, 1000);
     std::cout << "worst added delay: " << added / 1ms << " ms\n";
     expect_all_go_on();
@@ -87,6 +93,17 @@ TEST_P(AnExit, MayDieWithItsFarSite) {
   Clouded stage(GetParam(), SiteSet::only(2) | SiteSet::only(3), 70ms);
   stage.darken(2 + GetParam() / 2 % 2);
   stage.expect_all_in_time();
+}
+
+TEST(KnownIssueExits, TcpIsInTimeThoughItsDeadExitWasFarAway) {
+  Duration added{};
+  for (const SiteId site : {2, 3}) {
+    Clouded stage(3, SiteSet::only(2) | SiteSet::only(3), 100ms);
+    stage.darken(site);
+    stage.run_for(4s);
+    added = std::max(added, stage.added_delay());
+  }
+  expect_known_issue("added", [&] { EXPECT_LE(added / 1ms, 1000); });
 }
 
 TEST_P(AnExit, MayBeCutOffFromItsHost) {
