@@ -18,3 +18,15 @@ Nor can one connection be judged in time. Take two runs in which its client's se
 Until then no node can tell them apart, and the first is owed no reset.
 
 **Test.** `OneWay.AHostThatLosesMostOfWhatItIsSentSaysSoAndGetsNoNewPlayers`, which failed before.
+
+## Two more attempts
+
+The host cannot see what it loses, but it can ask. While it had the fault, it sent each TCP client an old byte every 50 ms, whose answer shows any bytes that are missing. Both forms were run on that test:
+
+| | Hanging | Reset |
+|---|---|---|
+| As it is | 9 | 0 |
+| A client with missing bytes is nudged, so that it never backs off | 2 | 0 |
+| The same, and it is reset after a second without progress | 0 | 13 |
+
+Neither was kept. The second resets 13 players to spare two a wait, and a flood at the host's link would be enough to cause it. The first cures only some, draws 20 more packets a second from every client into a link that may be full, and gives [a soft error](nudge-without-an-error.md) as often.

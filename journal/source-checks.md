@@ -36,3 +36,8 @@ So an only gateway is probed just when replies seem lost, by the same two kinds 
 The verdict stays Linux's, after three probes a second apart. Resets therefore take 5 to 7 s, not 2: `test_known_issue_it_does_so_in_time` stays.
 
 **Tests.** `tests/fabric/reply_test_test.cc`, `tests/kernel/test_source_check.py`, and two on gateways in `tests/kernel/test_gateways.py`.
+
+### A failed attempt at a quicker verdict on a gateway
+
+The agent had Linux probe a doubted gateway at once, and called it silent when one probe had gone unanswered for a second, in place of three. `test_known_issue_it_does_so_in_time` still failed.
+By reading, two more waits of a second remain: until no acknowledgement shows that replies get out, and until a connection's outage may end it. Without those, one lost ACK beside one lost ARP answer would reset every player of the host. It was not kept.
