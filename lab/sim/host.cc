@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fabric/tables/replay_marks.h"
 #include "lab/sim/eavesdrop.h"
 #include "wire/archive.h"
 #include "wire/datagram.h"
@@ -9,6 +10,12 @@
 
 namespace ff::lab::sim {
 namespace {
+
+// A table has a replay mark for each seat. A simulated fabric has so few that its restarts would use them up.
+size_t table_bytes(const Settings& settings) {
+  constexpr size_t kMoreMarks = 512;
+  return Agent::table_bytes(settings) + kMoreMarks * sizeof(ReplayMarks::Record);
+}
 
 constexpr Duration kLocalDelay = 30us;
 constexpr Duration kBetweenLeases = 1s;
@@ -51,7 +58,7 @@ void Host::boot() {
   if (node_.id == NodeId::kNone) {
     if (!world_.etcd.admits(node_.site)) return;
     node_.id = world_.etcd.register_host({node_, name(), backends_});
-    table_.assign(Agent::table_bytes(settings()) / sizeof(CacheLine) + 1, {});
+    table_.assign(table_bytes(settings()) / sizeof(CacheLine) + 1, {});
     if (!is_in_a_drill()) start_servers();
     new_table_ = true;
   }
@@ -68,7 +75,7 @@ void Host::boot() {
 }
 
 void Host::start_agent() {
-  const MutableBytes table(table_.front().bytes.data(), Agent::table_bytes(settings()));
+  const MutableBytes table(table_.front().bytes.data(), table_bytes(settings()));
   AgentPorts& ports = *this;
   agent_ = std::make_unique<Agent>(new_settings(), node_, table, ports, local_now());
 }

@@ -100,7 +100,7 @@ local MESSAGES = {
   { "Reply", "pass packet:packet" },
   { "GetNetworks", "with_udp" },
   { "Networks", "at bits:bytes" },
-  { "LastHold", "hold" },
+  { "LastHold", "hold is_doubted" },
   { "Settle", "id flow:flow host" },
   { "Settled", "id host" },
   { "Reused", "id" },

@@ -98,14 +98,61 @@ TEST_F(NearestWithAffinity, FirstFlowsOpenThoughTheirArbiterHasJustDied) {
   EXPECT_EQ(fabric.holds(4), 2 * kAddresses);
 }
 
-struct KnownIssueAffinity : NearestWithAffinity {
-  KnownIssueAffinity()
-      : NearestWithAffinity({.round_trips_ms = {{2, 200, 200}, {200, 2, 200}, {200, 200, 2}}}) {}
+// NOLINTNEXTLINE(misc-multiple-inheritance)
+struct FarSitesWithAffinity : NearestWithAffinity, testing::WithParamInterface<int> {
+  static Shape shape_of(int ms) { return {.round_trips_ms = {{2, ms, ms}, {ms, 2, ms}, {ms, ms, 2}}}; }
+  FarSitesWithAffinity() : NearestWithAffinity(shape_of(GetParam())) {}
 };
 
-TEST_F(KnownIssueAffinity, HoldsForFirstFlowsThatEnterAtTwoFarSites) {
+TEST_P(FarSitesWithAffinity, FirstFlowsShareAHostAndNoneIsRefused) {
   open_at(1, 1, Protocol::kUdp);
   open_at(2, 2, Protocol::kUdp);
+  open_at(3, 3, Protocol::kTcp);
+  fabric.run_for(500ms);
+  EXPECT_EQ(split_addresses(3 * kAddresses), 0);
+  EXPECT_EQ(fabric.count("refused_connections"), 0U);
+}
+
+TEST_P(FarSitesWithAffinity, ASiteThatWasCutOffAsksAnother) {
+  fabric.frozen = {2, 5};
+  fabric.run_for(500ms);
+  open_at(1, 1, Protocol::kUdp);
+  fabric.run_for(1500ms);
+  fabric.frozen.clear();
+  fabric.run_for(700ms);
+  for (int tries = 0; tries < 3; ++tries, fabric.run_for(1s)) open_at(2, 2, Protocol::kUdp);
+  EXPECT_EQ(split_addresses(2 * kAddresses), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTrips, FarSitesWithAffinity, testing::Values(200, 260, 300, 340));
+
+struct LostNotices : NearestWithAffinity {
+  // The hosts' first notices of these addresses reach no home.
+  LostNotices() {
+    Sealer sealer(fabric.settings.keys.cluster);
+    open_at(1, 1, Protocol::kUdp);
+    for (int step = 0; step < 100; ++step) {
+      const size_t before = fabric.tapped.size();
+      fabric.run_for(1ms);
+      for (WiredFabric::Sent& sent : std::span(fabric.tapped).subspan(before)) {
+        const Header header = std::get<Opened>(sealer.open(sent.bytes)).header;
+        if (header.from == NodeId{4} && header.channel == Channel::kTable) sent.takes = 1h;
+      }
+    }
+  }
+};
+
+TEST_F(LostNotices, AreMadeGoodBeforeTheFirstChoiceLapses) {
+  fabric.run_for(6s);
+  open_at(2, 2, Protocol::kUdp);
+  EXPECT_EQ(split_addresses(2 * kAddresses), 0);
+}
+
+using KnownIssueAffinity = LostNotices;
+
+TEST_F(KnownIssueAffinity, OutlastsALostNoticeAndItsArbitersDeath) {
+  fabric.frozen = {2};
+  open_at(3, 2, Protocol::kUdp);
   const size_t split = split_addresses(2 * kAddresses);
   expect_known_issue("two hosts", [&] { EXPECT_EQ(split, 0) << "addresses have two hosts"; });
 }

@@ -16,10 +16,12 @@ struct RolledBack : Steered {
   }
 
   // The copy lacks all 48 flows.
-  RolledBack(bool with_ledgers, size_t backends) : Steered(plan_of(with_ledgers, backends)) {
+  RolledBack(bool with_ledgers, size_t backends, double udp = 1) : Steered(plan_of(with_ledgers, backends)) {
+    world.plan.traffic.udp = udp;
     open_only(2);
     host.copy_table();
-    connect();
+    udp == 1 ? players.connect_newcomers(48) : players.connect_newcomers(48, /*write_gap=*/std::nullopt);
+    run_for(1s);
     EXPECT_EQ(holds(), 48U);
   }
   void open_only(SiteId site) {
@@ -47,6 +49,14 @@ TEST(ARolledBackTable, LosesNoUdpFlowToARebuild) {
   stage.roll_back();
   stage.expect_all_go_on();
   EXPECT_EQ(stage.holds(), 48U);
+}
+
+TEST(ARolledBackTable, LeavesNoSilentTcpClientWaiting) {
+  RolledBack stage(/*with_ledgers=*/true, /*backends=*/1, /*udp=*/0);
+  stage.world.history.note_holds_lost();
+  stage.roll_back();
+  EXPECT_GT(stage.reset(), 0);
+  for (const Connection& one : stage.world.history.connections()) EXPECT_TRUE(one.ended) << one.name();
 }
 
 // No node has a record of those flows, so nothing tells them from new ones.

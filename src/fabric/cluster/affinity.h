@@ -9,8 +9,6 @@ namespace ff {
 constexpr uint32_t kSweepsBetweenResidentNotices = 32;
 constexpr Duration kResidentLasts = 150s;      // A sweep of a full table takes 4 s.
 constexpr Duration kNewHomeLearnsWithin = 5s;  // The gates tell it in their next sweep.
-// A round trip to a further home would leave the round too little time.
-constexpr Duration kFurthestHome = kLongestTrip;
 
 inline bool has_affinity(const Settings& settings) {
   return std::ranges::count(settings.services, Affinity::kAddress, &Service::affinity) > 0;

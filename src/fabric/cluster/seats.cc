@@ -60,6 +60,8 @@ void Seats::on_config(Peer& from, const msg::Config& config) {
   if (config.shard >= configs_.size() || config.seats.size() <= node_.self.site ||
       config.seats.size() > node_.settings.sites)
     return;
+  // The shard's other homes may be the rest of a past quorum, and hear no host: see recovery/rebuild_news.h.
+  if (from.is_host && epoch_of(config.seats) > epoch(config.shard)) send(config.shard, config);
   adopt(config.shard, config.seats);
   const Seat& own = config.seats[node_.self.site];
   const Revision news = places_addresses_             ? epoch_of(config.seats)

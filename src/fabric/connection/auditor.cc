@@ -43,10 +43,11 @@ bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
 
 }  // namespace
 
-Auditor::Auditor(Node& node, Votes& votes, HomeLimits& limits)
+Auditor::Auditor(Node& node, Votes& votes, HomeLimits& limits, const LastHolds& last_holds)
     : node_(node),
       votes_(votes),
       limits_(limits),
+      last_holds_(last_holds),
       sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
 
 // No datagram shows whether it is of the old flow or a new one. Only the operator can say when the old are
@@ -124,7 +125,9 @@ uint32_t Auditor::take_turns(ShardId shard, uint32_t turn) {
   const bool news_can_wait = node_.now() < busy_until_ && !votes_.nearly_full();
   const bool is_calm =
       votes_.begin_lap(shard) && (last.peer_changes == node_.peers.changes() || news_can_wait);
-  if (is_calm && votes_.table().size(shard) > kTinyShard && turn % kLapsPerCalmScan != 0) return 0;
+  if (is_calm && !last_holds_.has_news() && votes_.table().size(shard) > kTinyShard &&
+      turn % kLapsPerCalmScan != 0)
+    return 0;
   return std::exchange(last, {node_.peers.changes()}).laps_ago;
 }
 
@@ -147,6 +150,22 @@ size_t Auditor::redate(ShardId shard) {
     node_.transport.send(host, msg::Query{0, flow});
   }
   return votes_.table().size(shard) + kScansPerRedating * marked.size();
+}
+
+void Auditor::probe_if_lost(const Flow& flow, const Vote& vote) {
+  if (flow.is_tcp() && vote.has_server_isn && !vote.finished && last_holds_.is_lost(vote.route()))
+    node_.notifier.probe(flow, vote.isns(), Counter::kProbeDyingHost);
+}
+
+void Auditor::ask_if_due(Peer& host, const auto& flow, Vote& vote, Turns turns) {
+  const bool must_go = short_of_room_.any() && is_in_the_way(flow.unpack(), vote);
+  if (must_go && vote.finished && node_.now() < split_counts_until_) turns.of = kLapsPerSlowAuditIfSmall;
+  const bool slow_turn = ((turns.last + flow.client_port) & (turns.of - 1)) < turns.count;
+  if (!is_due(vote, node_.clocks.ballot(), slow_turn)) return;
+  vote.disputed = false;
+  node_.counters.add(Counter::kAudits);
+  must_go ? node_.transport.send(host, msg::Crowded{flow.unpack()})
+          : node_.transport.send(host, msg::Query{0, flow.unpack()});
 }
 
 size_t Auditor::audit(ShardId shard) {
@@ -177,17 +196,9 @@ size_t Auditor::audit(ShardId shard) {
     looks_again |= host == nullptr || needs_next_lap(vote, flow.protocol, silent, now);
     if (silent || host == nullptr) return true;
     if (vote.heard) vote.heard = false;
+    if (last_holds_.may_know_lost_holds()) probe_if_lost(flow.unpack(), vote);
     has_misdated |= is_misdated(vote, now);
-    const bool must_go = short_of_room_.any() && is_in_the_way(flow.unpack(), vote);
-    const bool hurries = must_go && vote.finished && node_.now() < split_counts_until_;
-    const bool slow_turn =
-        ((turn + flow.client_port) & ((hurries ? kLapsPerSlowAuditIfSmall : laps) - 1)) < turns;
-    if (is_due(vote, now, slow_turn)) {
-      vote.disputed = false;
-      node_.counters.add(Counter::kAudits);
-      must_go ? node_.transport.send(*host, msg::Crowded{flow.unpack()})
-              : node_.transport.send(*host, msg::Query{0, flow.unpack()});
-    }
+    ask_if_due(*host, flow, vote, {turn, turns, laps});
     return true;
   };
   if (scanned > 0) votes_.sweep(shard, keep);

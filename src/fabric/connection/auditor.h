@@ -7,13 +7,14 @@
 #pragma once
 
 #include "fabric/connection/home_limits.h"
+#include "fabric/recovery/last_hold.h"
 #include "table/pacing.h"
 
 namespace ff {
 
 class Auditor {
  public:
-  Auditor(Node& node, Votes& votes, HomeLimits& limits);
+  Auditor(Node& node, Votes& votes, HomeLimits& limits, const LastHolds& last_holds);
 
   // A packet of the tuple has come to some ingress, or may have.
   void on_packet(const Key& key);
@@ -35,6 +36,15 @@ class Auditor {
     uint32_t laps_ago = 0;
   };
 
+  // Those that a scan stands for, out of so many in which each old route is audited once.
+  struct Turns {
+    uint32_t last;
+    uint32_t count;
+    uint32_t of;
+  };
+
+  void probe_if_lost(const Flow& flow, const Vote& vote);
+  void ask_if_due(Peer& host, const auto& flow, Vote& vote, Turns turns);
   // Both return their work, in votes looked at.
   size_t audit(ShardId shard);
   size_t redate(ShardId shard);
@@ -47,6 +57,7 @@ class Auditor {
   Node& node_;
   Votes& votes_;
   HomeLimits& limits_;
+  const LastHolds& last_holds_;
   std::bitset<kMaxServices> short_of_room_;  // As of this shard's audit.
   Sweeper sweeper_;
   uint64_t failures_seen_ = 0;

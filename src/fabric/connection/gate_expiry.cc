@@ -43,6 +43,7 @@ GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
 
 Time GateExpiry::tick() {
   residents_.notice_returns();
+  residents_.note_newest(table_.header().last_hold_id);
   closed_ports_.tick(node_.now());
   removed_.follow_services(sweeper_.laps());
   // After an absence, packets are waiting that would have kept their holds.

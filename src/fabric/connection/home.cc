@@ -19,7 +19,7 @@ Home::Home(Node& node, LedgerMemory* ledger)
       transfers_(node, seats_, votes_, vote_log_, forgotten_),
       route_fetch_(node, seats_, transfers_),
       pages_(node),
-      auditor_(node, votes_, limits_) {}
+      auditor_(node, votes_, limits_, last_holds_) {}
 
 // A home that has left the panel would never hear of the release of its other votes.
 void Home::on_seats_changed(ShardId shard, Seat before) {
@@ -315,6 +315,7 @@ void Home::tick() {
   waiters_.tick();
   bars_.tick();
   forgotten_.tick();
+  last_holds_.tick();
   notice_absence();
 }
 

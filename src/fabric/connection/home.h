@@ -57,6 +57,7 @@ class Home {
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
   HomeLimits& limits() { return limits_; }
+  LastHolds& last_holds() { return last_holds_; }
   Transfers& transfers() { return transfers_; }
   Depositor& depositor() { return depositor_; }
   const RouteFetch& route_fetch() const { return route_fetch_; }
@@ -64,7 +65,7 @@ class Home {
   // All but the votes' table, which a VoteCopier has carried before.
   void serialize(Archive& archive) {
     archive(votes_, seats_, vote_log_, transfers_, depositor_, auditor_, waiters_, bars_, overflowed_,
-            cut_off_, in_touch_at_, woke_at_, must_reach_, forgotten_);
+            cut_off_, in_touch_at_, woke_at_, must_reach_, forgotten_, last_holds_);
   }
 
  private:
@@ -99,6 +100,7 @@ class Home {
   RouteFetch route_fetch_;
   PageServer pages_;
   HomeLimits limits_{node_, votes_};
+  LastHolds last_holds_{node_};
   Auditor auditor_;
   Depositor depositor_{node_, seats_, transfers_, votes_};
   RouteWaiters waiters_{node_};

@@ -24,6 +24,17 @@ void Residents::notice_returns() {
   });
 }
 
+void Residents::note_newest(uint32_t hold_id) {
+  if (noted_lap_ == sweeper_.laps()) return;
+  newest_ = {noted_lap_ ? newest_[1] : hold_id, hold_id};
+  noted_lap_ = sweeper_.laps();
+}
+
+// It was made in the last lap. The numbers wrap round.
+bool Residents::is_young(const Hold& hold) const {
+  return static_cast<uint32_t>(hold.id) - newest_[0] - 1 < newest_[1] - newest_[0];
+}
+
 bool Residents::has_new_home(const Hold& hold) const {
   if (sweeper_.laps() >= tell_until_lap_ || node_.peers.membership() == nullptr) return false;
   const std::optional<Key> address = address_key(node_, hold.flow);
@@ -33,7 +44,7 @@ bool Residents::has_new_home(const Hold& hold) const {
 bool Residents::is_due(const Hold& hold) const {
   const bool its_turn =
       (sweeper_.laps() + hold.flow.client.address.low32()) % kSweepsBetweenResidentNotices == 0;
-  return (its_turn || has_new_home(hold)) && !(hold.flow.is_tcp() && hold.connecting());
+  return (its_turn || is_young(hold) || has_new_home(hold)) && !(hold.flow.is_tcp() && hold.connecting());
 }
 
 void Residents::serialize(Archive& archive) {

@@ -7,6 +7,7 @@ namespace ff {
 namespace {
 
 constexpr size_t kMaxChoices = 262144;
+constexpr Duration kBetweenQuestions = 110ms;  // A lost one must not cost a far round trip.
 constexpr Duration kChoiceLasts = kAnswerDue + kHandshakeOverAfter;
 
 }  // namespace
@@ -48,26 +49,30 @@ void FirstChoices::on_place(Peer& from, const msg::Place& place) {
                                         [&](NodeId host) { return node_.peers.may_be_retired(host); }));
   if (choice == nullptr) return answer(asker, resident);
   choice->askers.push_back(asker);
-  choice->settles_by = node_.now() + patience_for(kFurthestHome);
+  choice->asked_at = node_.now();
   ask_arbiter(*choice);
 }
 
-// Null if this home needs none. Sites that are near each other pass over the same far ones.
+// Null if this home needs none.
 Peer* FirstChoices::arbiter(const Key& address) const {
   if (node_.settings.services[service_of(address)].placement != Placement::kNearest) return nullptr;
-  const SiteSet too_far = SiteSet::first(node_.settings.sites).where([&](SiteId site) {
-    return node_.peers.site(site).round_trip > kFurthestHome;
-  });
-  const NodeId home = seats_.first_live_home(address.shard, address.shard, too_far);
+  const NodeId home = seats_.first_live_home(address.shard, address.shard);
   return home != node_.self.id ? node_.peers.find(home) : nullptr;
 }
 
+// A live arbiter that does not answer may have chosen another host, so the askers' clients must try again.
+// But one that has never answered may be of a release that skips the question.
 void FirstChoices::ask_arbiter(Choice& choice) {
-  Peer* home = node_.now() < choice.settles_by ? arbiter(choice.key) : nullptr;
+  const Duration waited = node_.now() - choice.asked_at;
+  if (waited >= kDeadline) return choices_.erase(choice);
+  Peer* home = arbiter(choice.key);
   if (home == nullptr) return settle(choice);
+  if (!arbiters_.contains(home->info.id) &&
+      waited >= patience_for(std::max(node_.peers.round_trip(*home), kLongestTrip)))
+    return settle(choice);
   node_.transport.send(*home, msg::Settle{choice.id, choice.askers.front().place.open.flow, choice.host});
   choices_.schedule(choice,
-                    std::min(node_.now() + patience_for(node_.peers.round_trip(*home)), choice.settles_by));
+                    node_.now() + std::min(patience_for(node_.peers.round_trip(*home)), kBetweenQuestions));
 }
 
 void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
@@ -79,7 +84,9 @@ void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
   node_.transport.send(from, msg::Settled{request.id, earlier != NodeId::kNone ? earlier : request.host});
 }
 
-void FirstChoices::on_settled(const msg::Settled& settled) {
+void FirstChoices::on_settled(const Peer& from, const msg::Settled& settled) {
+  if (arbiters_.insert(from.info.id).second)
+    absl::erase_if(arbiters_, [&](NodeId id) { return node_.peers.find(id) == nullptr; });
   Choice* choice = choices_.find(settled.id);
   if (choice == nullptr || choice->askers.empty()) return;
   if (node_.peers.accepts(settled.host, service_of(choice->key))) choice->host = settled.host;
@@ -102,8 +109,7 @@ Time FirstChoices::tick() {
 }
 
 void FirstChoices::serialize(Archive& archive) {
-  choices_.serialize(archive,
-                     [&](Choice& choice) { archive(choice.host, choice.settles_by, choice.askers); });
+  choices_.serialize(archive, [&](Choice& choice) { archive(choice.host, choice.asked_at, choice.askers); });
 }
 
 }  // namespace ff

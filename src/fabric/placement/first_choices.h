@@ -5,6 +5,8 @@
 // one of them first, the address's *arbiter*.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "fabric/placement/residents.h"
 #include "table/pending.h"
 
@@ -17,7 +19,7 @@ class FirstChoices {
 
   void on_place(Peer& from, const msg::Place& place);
   void on_settle(Peer& from, const msg::Settle& request);
-  void on_settled(const msg::Settled& settled);
+  void on_settled(const Peer& from, const msg::Settled& settled);
   Time tick();
   void serialize(Archive& archive);
 
@@ -29,7 +31,7 @@ class FirstChoices {
 
   struct Choice : PendingItem {
     NodeId host = NodeId::kNone;
-    Time settles_by{};
+    Time asked_at{};
     std::vector<Asker> askers;  // Those who wait for the arbiter's answer.
   };
 
@@ -43,6 +45,7 @@ class FirstChoices {
   Node& node_;
   const Seats& seats_;
   const Residents& residents_;
+  absl::flat_hash_set<NodeId> arbiters_;  // Those that have ever answered.
   Pending<Choice, true> choices_{node_.hasher};
 };
 

@@ -42,9 +42,7 @@ Peer* Residents::home_for(const Flow& flow) const {
   if (seats_.alive(key->shard, node_.self.site)) best = node_.self.site;
   if (!best || newness(*best) > seasoned_) {
     for (const SiteId site : node_.peers.sites_nearest_first()) {
-      const bool is_in_reach =
-          seats_.alive(key->shard, site) && node_.peers.site(site).round_trip <= kFurthestHome;
-      if (is_in_reach && (!best || newness(site) < newness(*best))) best = site;
+      if (seats_.alive(key->shard, site) && (!best || newness(site) < newness(*best))) best = site;
     }
   }
   return best ? node_.peers.find(seats[*best].holder) : nullptr;

@@ -27,7 +27,21 @@ void LastHolds::note(Route route) {
     last = {route.hold, node_.now()};
 }
 
-void LastHolds::on_question(Peer& from) const {
+bool LastHolds::is_lost(Route route) const {
+  const auto kept = kept_.find(route.host);
+  return kept != kept_.end() && route.hold != HoldId::kNone &&
+         static_cast<uint32_t>(route.hold) - static_cast<uint32_t>(kept->second) - 1 < kSkippedHoldIds;
+}
+
+void LastHolds::tick() {
+  if (!kept_.empty() && node_.now() - since_ > kFenceAfter + kLinger) kept_.clear();
+}
+
+void LastHolds::on_question(Peer& from, const msg::LastHold& kept) {
+  if (kept.is_doubted && node_.now() - since_ <= kFenceAfter) {
+    kept_[from.info.id] = kept.hold;
+    news_until_ = node_.now() + kMargin;
+  }
   const auto last = last_.find(from.info.id);
   const bool is_known = last != last_.end() && is_recent(last->second);
   node_.transport.send(from, msg::LastHold{is_known ? last->second.hold : HoldId::kNone});
@@ -59,7 +73,7 @@ void LastHoldCheck::ask() {
   }
   for (size_t asked = 0; asked < kForwardersAskedAtOnce && !unasked_.empty(); ++asked) {
     if (Peer* forwarder = node_.peers.find(unasked_.back()))
-      node_.transport.send(*forwarder, msg::LastHold{});
+      node_.transport.send(*forwarder, msg::LastHold{HoldId{kept_}, header_.keeps_udp_votes_s > 0});
     unasked_.pop_back();
   }
 }

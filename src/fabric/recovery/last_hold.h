@@ -1,6 +1,9 @@
 // A monitor that has restarted knows of no heartbeat, and so cannot expose an older copy of a host's table.
 // But a host numbers its holds in order, and tells the homes in other sites of each. So an agent that takes
 // up a table asks every forwarder for the last of those numbers. One that the table never gave exposes it.
+//
+// If every forwarder has restarted too, the table stays in use. Their ledgers may still have votes with such
+// numbers, and those clients are probed, so that they speak and are reset.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,9 +19,14 @@ class LastHolds {
   explicit LastHolds(Node& node) : node_(node) {}
 
   void note(Route route);
-  void on_question(Peer& from) const;
+  void on_question(Peer& from, const msg::LastHold& kept);
+  bool may_know_lost_holds() const { return !kept_.empty(); }
+  bool has_news() const { return node_.now() < news_until_; }
+  // Its host has taken up a table from before that hold.
+  bool is_lost(Route route) const;
   void forget_old();
-  void serialize(Archive& archive) { archive(last_); }
+  void tick();
+  void serialize(Archive& archive) { archive(last_, kept_, since_); }
 
  private:
   struct Last {
@@ -30,6 +38,9 @@ class LastHolds {
 
   Node& node_;
   absl::flat_hash_map<NodeId, Last> last_;
+  absl::flat_hash_map<NodeId, HoldId> kept_;  // By tables that may be older than this forwarder.
+  Time since_ = node_.now();
+  Time news_until_{};
 };
 
 // The agent's end.

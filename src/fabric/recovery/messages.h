@@ -72,7 +72,8 @@ struct Behind {  // The home has the Copy's configuration, and has not caught up
   ShardId shard;
 };
 struct LastHold {  // A restarted agent's question, and a forwarder's answer: see fabric/recovery/last_hold.h.
-  HoldId hold;     // kNone in the question, or if the forwarder has lately heard of none.
+  HoldId hold;     // The last that the table had given, or that the forwarder has lately heard of.
+  bool is_doubted = false;  // The table has no witness.
 };
 
 }  // namespace ff::msg
