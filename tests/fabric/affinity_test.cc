@@ -127,18 +127,23 @@ TEST_P(FarSitesWithAffinity, ASiteThatWasCutOffAsksAnother) {
 INSTANTIATE_TEST_SUITE_P(RoundTrips, FarSitesWithAffinity, testing::Values(200, 260, 300, 340));
 
 struct LostNotices : NearestWithAffinity {
-  // The hosts' first notices of these addresses reach no home.
+  // The hosts' first notices of these addresses reach no other site.
   LostNotices() {
+    size_t lost = 0;
     Sealer sealer(fabric.settings.keys.cluster);
     open_at(1, 1, Protocol::kUdp);
     for (int step = 0; step < 100; ++step) {
       const size_t before = fabric.tapped.size();
       fabric.run_for(1ms);
       for (WiredFabric::Sent& sent : std::span(fabric.tapped).subspan(before)) {
-        const Header header = std::get<Opened>(sealer.open(sent.bytes)).header;
-        if (header.from == NodeId{4} && header.channel == Channel::kTable) sent.takes = 1h;
+        msg::read_all(std::get<Opened>(sealer.open(sent.bytes)).body, [&]<typename Message>(const Message&) {
+          if (!std::is_same_v<Message, msg::Resident> || sent.to == 1) return;
+          sent.takes = 1h;
+          ++lost;
+        });
       }
     }
+    EXPECT_GE(lost, 2 * kAddresses);
   }
 };
 
