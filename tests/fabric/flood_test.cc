@@ -59,6 +59,18 @@ class Flood : public testing::Test {
     return false;
   }
 
+  // At its first try, while the first forwarder is flooded.
+  bool udp_client_gets_in(uint32_t forwarder, uint32_t address) {
+    Flow flow = flow_from(2, Protocol::kUdp);
+    flow.client.address = IpAddress::v4(address);
+    flood(Protocol::kUdp, 10ms, 1, 1);
+    fabric_.from_player(forwarder, udp_packet(flow));
+    fabric_.run_for(60ms);
+    if (std::ranges::count(serve(), flow) == 0) return false;
+    fabric_.from_player(forwarder, udp_packet(flow));
+    return true;
+  }
+
   bool was_reset(const Flow& flow) const {
     return std::ranges::any_of(fabric_.to_players, [&](const Owned& bytes) {
       const Packet packet = parse_packet(bytes, Direction::kToClient);
@@ -482,6 +494,25 @@ TEST_F(FloodOfSmallHosts, LeavesRoomForBothProtocolsAlsoAfterTheAgentsRestart) {
     EXPECT_TRUE(connects(flow_from(port, Protocol::kUdp), 100ms));
   }
   EXPECT_NEAR(holds(), kMaxFlows * 5 / 9.0, kMaxFlows / 30.0);  // A third, and a third of the rest.
+}
+
+// Only the first forwarder is flooded, and the last site's players come to the second.
+TEST_F(FloodOfSmallHosts, OfUdpAtOneForwarderLetsALostSitesPlayersInAtAnother) {
+  ASSERT_TRUE(udp_client_gets_in(3, 0x0b000001));
+  flood(Protocol::kUdp, 3s, 1, 1);
+  ASSERT_TRUE(udp_client_gets_in(3, 0x0b000002));
+  for (uint32_t stranger = 0; stranger < 20; ++stranger) udp_client_gets_in(2, 0x0c000001 + (stranger << 16));
+  fabric_.frozen = {3, 6};
+  flood(Protocol::kUdp, 4s, 1, 1);
+  for (uint32_t client = 0; client < 20; ++client) EXPECT_TRUE(udp_client_gets_in(2, 0x0b000100 + client));
+}
+
+TEST_F(FloodOfSmallHosts, OfUdpLetsASitesPlayersInAfterItsOnlyForwardersRestart) {
+  ASSERT_TRUE(udp_client_gets_in(1, 0x0b000001));
+  flood(Protocol::kUdp, 3s, 1, 1);
+  fabric_.restart_forwarders({1});
+  flood(Protocol::kUdp, 4s, 1, 1);
+  for (uint32_t client = 0; client < 20; ++client) EXPECT_TRUE(udp_client_gets_in(1, 0x0b000100 + client));
 }
 
 // The flood has used up the hosts' places for first SYNs, and these clients cannot be left to send a second.

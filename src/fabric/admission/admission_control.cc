@@ -110,7 +110,10 @@ Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
                                                    .familiar = kind == kFamiliarTcp || kind == kFamiliarUdp,
                                                    .quiet = kind == kQuietUdp,
                                                    .proven = answer.proven});
-  if (share == Share::kNone) return share;
+  if (share == Share::kNone) {
+    guard_.note_shortage();
+    return share;
+  }
   if (goes_first) beside_flood_.spend(node_.now(), 1);
   if (running_++ == 0 || all_are_answered_) answered_up_to_ = node_.now();
   all_are_answered_ = false;

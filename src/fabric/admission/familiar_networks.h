@@ -12,6 +12,8 @@ inline Network network_of(const IpAddress& client) { return network_of(SlotKey::
 
 class FamiliarNetworks {
  public:
+  static constexpr Duration kPeriod = 10min;
+
   void add(const IpAddress& client) {
     lately_.add(network_of(client));
     remembered_.add(network_of(client));
@@ -40,7 +42,19 @@ class FamiliarNetworks {
  private:
   NetworkSet lately_{};  // In this period.
   NetworkSet remembered_{};
-  Periodic period_{10min};
+  Periodic period_{kPeriod};
+};
+
+// A UDP client's reply can be forged blindly, so TCP goes without its network.
+struct NetworksByProtocol {
+  FamiliarNetworks tcp;
+  FamiliarNetworks udp;
+
+  bool has(const Flow& flow) const {
+    return tcp.has(flow.client.address) || (!flow.is_tcp() && udp.has(flow.client.address));
+  }
+  FamiliarNetworks& of(bool is_udp) { return is_udp ? udp : tcp; }
+  void serialize(Archive& archive) { archive(tcp, udp); }
 };
 
 }  // namespace ff

@@ -94,7 +94,7 @@ void FloodGuard::note_syn(const Flow& flow) {
   if (kernel_.sieve == nullptr) sieve_->charge(kSyn, network);
   if (sieve_->is_quiet(kSyn, network) && !quiet_syns_.take(node_.now()))
     quiet_flood_until_ = node_.now() + 1s;
-  if (questions_.due(node_.now())) ask_other_sites();
+  note_shortage();
 }
 
 void FloodGuard::on_confirmed(const Flow& flow) {
@@ -105,8 +105,8 @@ void FloodGuard::on_confirmed(const Flow& flow) {
 
 // A flood's datagrams meet its own flows by chance. They may keep a network familiar, but not make it so.
 void FloodGuard::on_moved(const Flow& flow) {
-  if (flow.is_tcp()) return familiar_.add(flow.client.address);
-  if (!traffic_[kDatagram].is_flood || is_familiar(flow)) familiar_by_udp_.add(flow.client.address);
+  if (flow.is_tcp()) return here_.tcp.add(flow.client.address);
+  if (!traffic_[kDatagram].is_flood || is_familiar(flow)) here_.udp.add(flow.client.address);
 }
 
 // `dropped` packets have been found to be of no use, whatever their kind.
@@ -184,23 +184,33 @@ void FloodGuard::lend_addresses() {
     kernel_.addresses->add(SlotKey::of({.service = {address}}));
 }
 
-// Each time it asks other forwarders, since each knows only some of its site's networks.
-void FloodGuard::ask_other_sites() {
-  SiteSet own;
-  own.add(node_.self.site);
+// Each time it turns to other forwarders, since each knows only some of its site's networks. They keep ours,
+// for our site's loss and for our next start.
+void FloodGuard::exchange_networks() {
   const uint64_t turn = remix(uint64_t{static_cast<uint32_t>(node_.self.id)} << 32 | asked_++);
-  seats_.send(static_cast<ShardId>(turn % node_.settings.shards),
-              msg::GetNetworks{traffic_[kDatagram].is_flood}, own);
+  const auto shard = static_cast<ShardId>(turn % node_.settings.shards);
+  SiteSet skipped;
+  if (seats_.mine(shard)) skipped.add(node_.self.site);
+  const bool is_new = node_.now() - started_at_ < FamiliarNetworks::kPeriod;
+  seats_.send(shard, msg::GetNetworks{is_new}, skipped);
+  list_networks(/*with_others=*/false, [&](const msg::Networks& part) { seats_.send(shard, part, skipped); });
 }
 
+// Only a new forwarder is told what others have told us, or no network would ever be forgotten.
 void FloodGuard::on_get_networks(Peer& from, const msg::GetNetworks& question) {
+  list_networks(question.is_new, [&](const msg::Networks& part) { node_.transport.send(from, part); });
+}
+
+void FloodGuard::list_networks(bool with_others, absl::FunctionRef<void(const msg::Networks&)> send) {
   std::array<uint8_t, kNetworkBytesInAMessage> bits{};
-  for (size_t at = 0; at < familiar_.all().bits.size(); at += bits.size()) {
-    for (size_t index = 0; index < bits.size(); ++index)
-      bits[index] = familiar_.all().bits[at + index] |
-                    (question.with_udp ? familiar_by_udp_.all().bits[at + index] : 0);
-    if (std::ranges::any_of(bits, std::identity()))
-      node_.transport.send(from, msg::Networks{static_cast<uint16_t>(at), bits});
+  for (const bool by_udp : {false, true}) {
+    const auto& own = here_.of(by_udp).all().bits;
+    const auto& others = elsewhere_.of(by_udp).all().bits;
+    for (size_t at = 0; at < own.size(); at += bits.size()) {
+      for (size_t index = 0; index < bits.size(); ++index)
+        bits[index] = own[at + index] | (with_others ? others[at + index] : 0);
+      if (std::ranges::any_of(bits, std::identity())) send({by_udp, static_cast<uint16_t>(at), bits});
+    }
   }
 }
 
@@ -208,7 +218,8 @@ void FloodGuard::tick(bool flows_wait) {
   const Time now = node_.now();
   if (now - stepped_at_ < kGuardStep) return;
   const double seconds = std::chrono::duration<double>(now - std::exchange(stepped_at_, now)).count();
-  for (FamiliarNetworks* networks : {&familiar_, &familiar_by_udp_, &known_elsewhere_}) networks->tick(now);
+  for (FamiliarNetworks* networks : {&here_.tcp, &here_.udp, &elsewhere_.tcp, &elsewhere_.udp})
+    networks->tick(now);
   store_once(sieve_->now, SlotTime::of(now));
   lend_addresses();
 
@@ -227,10 +238,11 @@ void FloodGuard::tick(bool flows_wait) {
   if (now >= remembers_until_) own_shed_tuples_.release();
   if (std::ranges::none_of(traffic_, &Traffic::is_flood)) return;
   remembers_until_ = now + kShedTuplesLast;
-  sieve_->familiar = familiar_.all();
-  sieve_->familiar_by_udp = familiar_by_udp_.all();
-  sieve_->known_elsewhere = known_elsewhere_.all();
-  if (questions_.due(now)) ask_other_sites();
+  sieve_->familiar = here_.tcp.all();
+  sieve_->familiar_by_udp = here_.udp.all();
+  std::ranges::transform(elsewhere_.tcp.all().bits, elsewhere_.of(traffic_[kDatagram].is_flood).all().bits,
+                         sieve_->known_elsewhere.bits.begin(), std::bit_or<uint8_t>());
+  note_shortage();
 }
 
 }  // namespace ff

@@ -5,6 +5,8 @@
 // The sieve runs in the kernel if the forwarder has programs there, and otherwise here.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "fabric/admission/familiar_networks.h"
 #include "fabric/cluster/seats.h"
 #include "table/zeroed_array.h"
@@ -39,10 +41,10 @@ class FloodGuard {
   // The client has replied to its server, or its host has vouched for it.
   void on_confirmed(const Flow& flow);
   void on_moved(const Flow& flow);
-  // Here, or in another site, whose players may come here at any moment.
-  bool is_familiar(const Flow& flow) const {
-    return familiar_.has(flow.client.address) || known_elsewhere_.has(flow.client.address) ||
-           (!flow.is_tcp() && familiar_by_udp_.has(flow.client.address));
+  bool is_familiar(const Flow& flow) const { return here_.has(flow) || elsewhere_.has(flow); }
+  // Places are short, here or at a gate, so it matters who is familiar. The flood may come in elsewhere.
+  void note_shortage() {
+    if (exchanges_.due(node_.now())) exchange_networks();
   }
   // Few datagrams with no route come from its network.
   bool is_quiet(const Flow& flow) const {
@@ -58,13 +60,13 @@ class FloodGuard {
   }
 
   void on_get_networks(Peer& from, const msg::GetNetworks& question);
-  void on_networks(const msg::Networks& part) { known_elsewhere_.add(part.at, part.bits); }
+  void on_networks(const msg::Networks& part) { elsewhere_.of(part.by_udp).add(part.at, part.bits); }
 
   // How long a batch of the players' packets has waited, at most.
   void note_wait(Duration waited) { least_wait_ = std::min(least_wait_, waited); }
   // `flows_wait` if new UDP flows stand in line.
   void tick(bool flows_wait);
-  void serialize(Archive& archive) { archive(familiar_, familiar_by_udp_, known_elsewhere_); }
+  void serialize(Archive& archive) { archive(here_, elsewhere_); }
 
  private:
   using Kind = FloodSieve::Kind;
@@ -90,14 +92,14 @@ class FloodGuard {
   void fit_budgets(Kind kind, double seconds, bool is_pressed);
   void grant(Kind kind, double seconds);
   void lend_addresses();
-  void ask_other_sites();
+  void exchange_networks();
+  void list_networks(bool with_others, absl::FunctionRef<void(const msg::Networks&)> send);
 
   Node& node_;
   Seats& seats_;
-  FamiliarNetworks familiar_;
-  FamiliarNetworks
-      familiar_by_udp_;  // A UDP client's reply can be forged blindly, so TCP goes without these.
-  FamiliarNetworks known_elsewhere_;  // To other sites, whose players may come here at any moment.
+  NetworksByProtocol here_;
+  NetworksByProtocol elsewhere_;  // Of other forwarders, whose players may come here at any moment.
+  Time started_at_ = node_.now();
   SieveMemory kernel_;
   ZeroedArray<FloodSieve, 1> own_sieve_;
   ZeroedArray<ShedTuples, ShedTuples::kRows> own_shed_tuples_;
@@ -110,7 +112,7 @@ class FloodGuard {
   Time remembers_until_ = Time::min();
   TokenBucket quiet_syns_{2'000, 2'000};
   Time quiet_flood_until_ = Time::min();
-  Periodic questions_{2s};
+  Periodic exchanges_{2s};
   uint32_t asked_ = 0;
 };
 

@@ -30,11 +30,12 @@ struct Resent {  // A SYN with this ISN, from this client's network, has answere
   uint32_t isn;
   bool is_question;
 };
-struct GetNetworks {  // From a flooded forwarder to one of each other site.
-  bool with_udp;      // Also those from which only UDP clients come.
+struct GetNetworks {  // From a forwarder that feels a flood to one of each site.
+  bool is_new;        // It has started lately.
 };
 struct Networks {  // Some of those that its real clients come from: see fabric/admission/flood_sieve.h.
-  uint16_t at;     // In bytes.
+  bool by_udp;
+  uint16_t at;  // In bytes.
   Bytes bits;
 };
 struct Ping {  // Times the flow-table channel.

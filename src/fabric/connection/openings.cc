@@ -419,6 +419,7 @@ void Openings::on_no_place(const msg::NoPlace& no_place) {
   Opening* opening = openings_.find(no_place.id);
   if (opening == nullptr) return;
   opening->no_place = true;
+  admission_.guard().note_shortage();
   if (!opening->answer.repeated && admission_.may_borrow_at_gate(opening->key.flow, no_place))
     return borrow_or_wait(*opening, /*has_spare=*/true);
   if (!opening->key.flow.is_tcp()) return;
