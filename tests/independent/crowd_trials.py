@@ -230,7 +230,8 @@ def limits(lab: CrowdLab, crowd: Crowd, dice: random.Random) -> None:
     """Three addresses each pass one limit, and a fourth is blocked for a while. A site dies meanwhile."""
     most_flows, most_new, most_packets = 40, 5, 100
     keys = f"flows_per_address = {most_flows}\npackets_per_second = {most_packets}\n"
-    begin(lab, dataclasses.replace(crowd, seats=crowd.seats * 2 // 3))  # The others are the last third.
+    # The others are the last third. The lab's IPv6 players share a /64, which counts as one address.
+    begin(lab, dataclasses.replace(crowd, seats=crowd.seats * 2 // 3, ipv6=0))
     lab.apply("two limits", lab.service("game", [7100], f"[service.limits]\n{keys}"))
     hoarder = lab.admit(from_one_address(300, 220, life_s=FOR_EVER_S, rest_s=4), is_harmed=True)
     fast = lab.admit(from_one_address(4, 221, udp=1, packets_per_s=(400, 400)))

@@ -101,10 +101,9 @@ size_t udp_refused_beside_a_lossy_path(size_t forwarders) {
   return stage.newcomers_turned_away();
 }
 
-TEST(KnownIssueLossyPaths, AFarWayRoundBetweenTwoSiblingsRefusesNoUdpFlow) {
+TEST(LossyPaths, AFarWayRoundBetweenTwoSiblingsRefusesNoUdpFlow) {
   EXPECT_EQ(udp_refused_beside_a_lossy_path(3), 0U);
-  const size_t refused = udp_refused_beside_a_lossy_path(2);
-  expect_known_issue("flows were refused", [&] { EXPECT_EQ(refused, 0U) << "flows were refused"; });
+  EXPECT_EQ(udp_refused_beside_a_lossy_path(2), 0U);
 }
 
 // All links of site 0 turn lossy so many times, each as soon as it has taken its players back.

@@ -51,6 +51,12 @@ TEST(SlowRouter, SilentClientsAreResetWithinTwoSecondsOfTheirRoutesMove) {
   }
 }
 
+TEST(KnownIssueSlowRouter, SilentClientsAreResetThoughTheirRouteMovesAfterOverAMinute) {
+  Stranded stage(3, 75s);
+  stage.run_for(77s);
+  expect_known_issue("still wait", [&] { EXPECT_EQ(stage.reset(), stage.open) << "some still wait"; });
+}
+
 TEST(SlowRouter, SilentClientsAreResetWhenTheirSiteReturnsEmpty) {
   for (const Duration dark_for : {3s, 20s, 50s}) {
     Stranded stage(6, 60s);
@@ -71,8 +77,8 @@ TEST(SlowRouter, AClientThatNeverAnswersCostsABoundedNumberOfProbes) {
 }
 
 // The site's links come up 350 ms after its forwarders, and etcd after 900 ms. The clients resend their SYNs
-// every 100 ms, so a later one could open the connection, but the first is refused before that.
-TEST(KnownIssueSlowRouter, AReturningSiteRefusesNobody) {
+// every 100 ms, and a later one opens the connection.
+TEST(SlowRouter, AReturningSiteRefusesNobody) {
   Stranded stage(6, 60s, /*hurries_syn=*/true);
   for (Host& host : stage.fleet.hosts) {
     if (host.running()) host.set_backend(0, 100, /*draining=*/false);
@@ -88,8 +94,7 @@ TEST(KnownIssueSlowRouter, AReturningSiteRefusesNobody) {
   stage.run_for(550ms);
   stage.world.etcd.start();
   stage.run_for(2s);
-  const size_t refused = Stage::refused_of(clients);
-  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "were refused"; });
+  EXPECT_EQ(Stage::refused_of(clients), 0U);
 }
 
 }  // namespace

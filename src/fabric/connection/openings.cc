@@ -10,6 +10,14 @@ namespace {
 constexpr size_t kMaxOpenings = 262144;
 constexpr Duration kAddressWait = 2ms;
 
+// The way to this sibling leads through another site, and would take up the time that its round needs.
+bool is_far(Node& node, NodeId sibling) {
+  Peer* peer = sibling == node.self.id ? nullptr : node.peers.find(sibling);
+  if (peer == nullptr || node.transport.paths().is_direct(*peer)) return false;
+  const Peer& hop = node.transport.paths().next_hop(*peer, {});
+  return hop.info.site != node.self.site && 2 * node.peers.round_trip(hop) > kLongestVoteDelay;
+}
+
 }  // namespace
 
 Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
@@ -171,7 +179,8 @@ bool Openings::start(Opening& opening) {
 
 NodeId Openings::first_runner(ShardId shard) const {
   const bool home_runs = seats_.alive(shard, node_.self.site) || homes_have_stalled(shard);
-  return home_runs ? seats_.holder(shard, node_.self.site) : node_.self.id;
+  const NodeId home = seats_.holder(shard, node_.self.site);
+  return home_runs && !is_far(node_, home) ? home : node_.self.id;
 }
 
 // The local home is silent with so many others that nobody could win a round before they return.

@@ -34,6 +34,11 @@ bool has_been_relayed(const Opened& datagram, NodeId relay) {
   return has_packets && datagram.header.to == relay;
 }
 
+std::optional<std::pair<Flow, uint32_t>> syn_in(Bytes bytes) {
+  const Packet packet = parse_packet(bytes, Direction::kToServer);
+  return packet.is_syn() ? std::optional(std::pair(packet.flow, packet.seq)) : std::nullopt;
+}
+
 void give_up_on(Node& node, Bytes bytes) {
   const Packet packet = parse_packet(bytes, Direction::kToServer);
   node.counters.add(Counter::kPlayerPackets);
@@ -267,13 +272,29 @@ void StartupForwarder::on_player_packets(std::span<const Bytes> packets, Time re
   speaker_->node.clocks.advance(now);
   release_waiting();
   for (const Bytes packet : packets) {
-    if (!speaker_->send(packet, received, /*may_ask=*/true)) keep(packet, received);
+    if (!send(packet, received, /*may_ask=*/true)) keep(packet, received);
     keep_joined();
   }
 }
 
+bool StartupForwarder::send(Bytes packet, Time received, bool may_ask) {
+  if (!speaker_->send(packet, received, may_ask)) return false;
+  if (const auto syn = waiting_syns_.empty() ? std::nullopt : syn_in(packet)) waiting_syns_.erase(*syn);
+  return true;
+}
+
+// Another forwarder has a copy of this SYN, and answers it. Our refusal could cross the server's answer.
+bool StartupForwarder::drops_as_overtaken(Bytes packet) {
+  const auto syn = syn_in(packet);
+  if (!syn || waiting_syns_.contains(*syn)) return false;
+  for (const Counter counter : {Counter::kPlayerPackets, Counter::kDropTooOld})
+    speaker_->node.counters.add(counter);
+  return true;
+}
+
 void StartupForwarder::keep(Bytes packet, Time received) {
   if (waiting_.size() == kMaxWaiting) return speaker_->node.counters.add(Counter::kDropBacklogFull);
+  if (const auto syn = syn_in(packet)) ++waiting_syns_[*syn];
   waiting_.insert(std::ranges::upper_bound(waiting_, received, {}, &Waiting::received),
                   {{packet.begin(), packet.end()}, received});
 }
@@ -321,16 +342,19 @@ void StartupForwarder::release_waiting() {
   const bool may_ask = now >= ask_again_at_;
   if (!std::exchange(speaker_->news, false) && !may_ask) return;
   if (may_ask) ask_again_at_ = now + kBetweenAsks;
-  std::erase_if(waiting_, [&](const Waiting& packet) {
-    return speaker_->send(packet.bytes, packet.received, may_ask);
-  });
+  std::erase_if(waiting_,
+                [&](const Waiting& packet) { return send(packet.bytes, packet.received, may_ask); });
   keep_joined();
 }
 
 void StartupForwarder::expire_waiting() {
   for (; !waiting_.empty() && speaker_->node.now() - waiting_.front().received >= kDeadline;
-       waiting_.pop_front())
-    give_up_on(speaker_->node, waiting_.front().bytes);
+       waiting_.pop_front()) {
+    const Bytes packet = waiting_.front().bytes;
+    if (drops_as_overtaken(packet)) continue;
+    give_up_on(speaker_->node, packet);
+    if (const auto syn = syn_in(packet); syn && --waiting_syns_[*syn] == 0) waiting_syns_.erase(*syn);
+  }
 }
 
 Time StartupForwarder::tick(Time now) {
@@ -370,7 +394,7 @@ void StartupForwarder::hand_over(Forwarder& forwarder, Time now) {
     forwarder.on_datagram(datagram, now);
   for (const Waiting& packet : std::exchange(waiting_, {})) {
     const Bytes bytes = packet.bytes;
-    forwarder.on_player_packets({&bytes, 1}, packet.received, now);
+    if (!drops_as_overtaken(bytes)) forwarder.on_player_packets({&bytes, 1}, packet.received, now);
   }
 }
 

@@ -7,6 +7,8 @@
 // quorum: all that it tells a node is a hint, a question or a packet, and the gate checks those.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "fabric/forwarder.h"
@@ -45,10 +47,13 @@ class StartupForwarder {
   void follow_id();
   uint64_t unused_sequence() const;
   void skip_used_numbers();
+  // False if the packet has to wait.
+  bool send(Bytes packet, Time received, bool may_ask);
   void keep(Bytes packet, Time received);
   void keep_joined();
   void release_waiting();
   void expire_waiting();
+  bool drops_as_overtaken(Bytes packet);
 
   Duration wall_clock_;
   uint64_t numbers_skipped_ = 0;
@@ -59,6 +64,8 @@ class StartupForwarder {
   std::unique_ptr<Speaker> speaker_;
   std::shared_ptr<const Membership> membership_;
   std::deque<Waiting> waiting_;
+  // How many copies of each SYN wait, by its flow and ISN, until one has been passed on.
+  absl::flat_hash_map<std::pair<Flow, uint32_t>, size_t> waiting_syns_;
   std::deque<std::vector<uint8_t>> datagrams_;  // The latest, some of which may be for the Forwarder.
   Time ask_again_at_{};
 };
