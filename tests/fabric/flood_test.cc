@@ -268,6 +268,34 @@ TEST_F(KnownIssueFlood, ThatRepeatsItsSynsAnswersAPlayerWhoseNatChangesItsAddres
   });
 }
 
+using KnownIssuePlainFlood = Flood;
+
+TEST_F(KnownIssuePlainFlood, FromAPlayersOwnNetworkLetsItInAfterAFailure) {
+  flood(Protocol::kTcp, 2s, 1, 1);
+  fabric_.frozen = {3, 6};
+  flood(Protocol::kTcp, 1s, 1, 1);
+  Flow player = player_;
+  player.client.address = IpAddress::v4(forged_);
+  connects(player, 1s);
+  expect_known_issue("was refused", [&] { EXPECT_FALSE(was_reset(player)) << "it was refused"; });
+}
+
+TEST_F(KnownIssuePlainFlood, OfUdpThroughASitesLossLetsAStrangerIn) {
+  flood(Protocol::kUdp, 2s, 1, 1);
+  fabric_.frozen = {3, 6};
+  // It comes from ever new networks, as random addresses do.
+  for (int step = 0; step < 200; ++step, forged_ += 1 << 16) flood(Protocol::kUdp, 10ms, 1, 1);
+  const bool got_in = udp_client_gets_in(1, 0x0c000001);
+  expect_known_issue("turned away", [&] { EXPECT_TRUE(got_in) << "it was turned away"; });
+}
+
+TEST_F(KnownIssuePlainFlood, AnswersInTimeAPlayerWhoseSecondSynIsLost) {
+  flood(Protocol::kTcp, 3s);
+  fabric_.from_player(1, syn(player_));
+  flood(Protocol::kTcp, 2s);
+  expect_known_issue("no answer", [&] { EXPECT_GT(sent_to(player_), 0) << "it has no answer"; });
+}
+
 TEST_F(RepeatingFlood, DrawsNoMoreThanItSendsAndProvesNothingByGuessing) {
   play(kAtOnce);
   const Flow flow = flow_from(7, Protocol::kTcp);

@@ -158,6 +158,14 @@ TEST(WaitingFlows, UdpFlowsOfTwoSitesThatDieTogetherEndAtTheirNextDatagram) {
   EXPECT_EQ(stage.reset(), 48);
 }
 
+TEST(KnownIssueWaits, ListeningUdpClientsOfTwoSitesThatDieTogetherAreTold) {
+  FlowsInOneOfSixSites stage;
+  stage.darken(0);
+  stage.darken(1);
+  stage.run_for(5s);
+  expect_known_issue("still wait", [&] { EXPECT_EQ(stage.reset(), 48) << "some still wait"; });
+}
+
 // The last flow is at a site that is far from the client, and ends about when a stay would be over. The sites
 // from `first_far` on are cut off. With `moves_after`, it comes there only that long after the cut.
 void expect_the_next_flow_to_go_on(SiteId first_far, std::optional<Duration> moves_after = std::nullopt) {

@@ -3,6 +3,7 @@
 
 #include "fabric/messages.h"
 #include "lab/sim/eavesdrop.h"
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 #include "wire/datagram.h"
 
@@ -70,6 +71,18 @@ TEST_P(LossyLinks, ALinkIsGoneRoundWithinASecondAndForAsLongAsItLoses) {
       EXPECT_EQ(stage.reset(), 0);
     }
   }
+}
+
+TEST(KnownIssueLossyPaths, ALongLinkIsGoneRoundWithinASecond) {
+  int64_t longest_ms = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    LossyStage stage({1, 1, 1}, seed, 1, 100ms);
+    stage.set_loss(0, 1, 8);
+    longest_ms = std::max(longest_ms, stage.ms_of_losses_in(4s));
+    EXPECT_EQ(stage.reset(), 0);
+  }
+  EXPECT_LT(longest_ms, 2000);
+  expect_known_issue("of losses", [&] { EXPECT_LT(longest_ms, 1000) << "ms of losses"; });
 }
 
 TEST_P(LossyLinks, SoIsOnePathInsideASiteOrBetweenTwo) {

@@ -201,6 +201,15 @@ TEST(Panels, TwoSitesLostAtOnceCloseOnlyThePanelsThatHadBoth) {
   EXPECT_EQ(stage.newcomers_refused(), 0U);
 }
 
+TEST(KnownIssuePanels, TwoSitesLostAtOnceCloseNoShard) {
+  Stage stage(lasting(three_of_six()));
+  stage.connect();
+  for (const SiteId site : {0, 1}) stage.darken(site);
+  stage.run_for(20s);
+  const size_t refused = stage.newcomers_refused();
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "were refused"; });
+}
+
 TEST(Panels, VotersThatLackEtcdResetTheSilentClientsOfAHostThatTheyHaveNotReadOf) {
   Stage stage(lasting(three_of_six(/*central=*/true)));
   for (const SiteId site : {1, 2}) stage.world.etcd.add_lag(site, 1h);
