@@ -280,13 +280,15 @@ TEST_F(KnownIssuePlainFlood, FromAPlayersOwnNetworkLetsItInAfterAFailure) {
   expect_known_issue("was refused", [&] { EXPECT_FALSE(was_reset(player)) << "it was refused"; });
 }
 
-TEST_F(KnownIssuePlainFlood, OfUdpThroughASitesLossLetsAStrangerIn) {
+TEST_F(KnownIssuePlainFlood, OfUdpThroughASitesLossLetsStrangersIn) {
   flood(Protocol::kUdp, 2s, 1, 1);
   fabric_.frozen = {3, 6};
   // It comes from ever new networks, as random addresses do.
   for (int step = 0; step < 200; ++step, forged_ += 1 << 16) flood(Protocol::kUdp, 10ms, 1, 1);
-  const bool got_in = udp_client_gets_in(1, 0x0c000001);
-  expect_known_issue("turned away", [&] { EXPECT_TRUE(got_in) << "it was turned away"; });
+  int got_in = 0;
+  for (uint32_t network = 0; network < 100; ++network)
+    got_in += udp_client_gets_in(1, 0x0c000001 + (network << 16)) ? 1 : 0;
+  expect_known_issue("turned away", [&] { EXPECT_EQ(got_in, 100) << "some were turned away"; });
 }
 
 TEST_F(KnownIssuePlainFlood, AnswersInTimeAPlayerWhoseSecondSynIsLost) {

@@ -76,16 +76,15 @@ TEST(SlowRouter, AClientThatNeverAnswersCostsABoundedNumberOfProbes) {
   EXPECT_EQ(stage.probes(), probes);
 }
 
-// The site's links come up 350 ms after its forwarders, and etcd after 900 ms. The clients resend their SYNs
-// every 100 ms, and a later one opens the connection.
-TEST(SlowRouter, AReturningSiteRefusesNobody) {
-  Stranded stage(6, 60s, /*hurries_syn=*/true);
+// The site's links come up 350 ms after its forwarders, and etcd after 900 ms.
+size_t refused_by_a_returning_site(bool hurries_syn, Duration clients_begin_earlier) {
+  Stranded stage(6, 60s, hurries_syn);
   for (Host& host : stage.fleet.hosts) {
     if (host.running()) host.set_backend(0, 100, /*draining=*/false);
   }
   stage.run_for(6s);
   const std::vector<Client*> clients = stage.players.connect_newcomers(48);
-  stage.run_for(200ms);
+  stage.run_for(clients_begin_earlier);
   stage.world.etcd.stop();
   stage.set_split(1, true);
   for (Process* process : stage.fleet.processes_of(0)) process->power_on();
@@ -94,7 +93,17 @@ TEST(SlowRouter, AReturningSiteRefusesNobody) {
   stage.run_for(550ms);
   stage.world.etcd.start();
   stage.run_for(2s);
-  EXPECT_EQ(Stage::refused_of(clients), 0U);
+  return Stage::refused_of(clients);
+}
+
+// The clients resend their SYNs every 100 ms, and a later one opens the connection.
+TEST(SlowRouter, AReturningSiteRefusesNobody) {
+  EXPECT_EQ(refused_by_a_returning_site(/*hurries_syn=*/true, 200ms), 0U);
+}
+
+TEST(KnownIssueSlowRouter, AReturningSiteRefusesNoClientThatResendsAfterASecond) {
+  const size_t refused = refused_by_a_returning_site(/*hurries_syn=*/false, 0ms);
+  expect_known_issue("were refused", [&] { EXPECT_EQ(refused, 0U) << "were refused"; });
 }
 
 }  // namespace
