@@ -106,6 +106,25 @@ TEST(LossyPaths, AFarWayRoundBetweenTwoSiblingsRefusesNoUdpFlow) {
   EXPECT_EQ(udp_refused_beside_a_lossy_path(2), 0U);
 }
 
+// The flows were offered to the paused site's hosts. It loses its seats and regains them, and each new epoch
+// begins their lookups again.
+TEST(KnownIssueDeadlines, AUdpFlowIsAnsweredInTimeAsAPausedSiteReturns) {
+  ptrdiff_t late = 0;
+  for (Duration paused_for = 1500ms; paused_for <= 1800ms; paused_for += 25ms) {
+    Plan plan = punctual_plan({1, 1, 1}, /*udp=*/1, 1s, Kind::kMixed);
+    plan.sites = plan_with({1, 1, 1}, 80ms).sites;
+    Steered stage(std::move(plan));
+    stage.stay_at(2, 1s);
+    stage.world.timeline.after(100ms, [&] { stage.players.connect_newcomers(48); });
+    stage.pause(stage.fleet.processes_of(0), paused_for);
+    stage.run_for(2s);
+    late += std::ranges::count_if(stage.world.history.connections(), [&](const Connection& one) {
+      return one.established.value_or(one.ended.value_or(stage.world.now())) - one.first_sent > 2s;
+    });
+  }
+  expect_known_issue("answered late", [&] { EXPECT_EQ(late, 0) << "flows were answered late"; });
+}
+
 // All links of site 0 turn lossy so many times, each as soon as it has taken its players back.
 Duration time_until_preferred_after(int spells) {
   Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 1s, Kind::kMixed));
