@@ -11,6 +11,8 @@ And a forwarder that restarted in a flood turned away 6 to 10 of its own site's 
 For its first period a forwarder is also told what its peers have learnt from others. Later it is not, or no network would ever age.
 Other forwarders' UDP networks now have a set of their own, so they no longer count for TCP. The tester's scripts now serve 291 of 291 and 89 of 89.
 
+A first version gave `Networks` a new field, which a running 0.5.0 would have misread. Both messages now keep their layout.
+
 **Not built.** A file in `state_dir`: the peers' copies also outlive a lost machine, and need no format.
 
 **Cost.** Up to 48 kB each way for each site every 2 s, while places are short.

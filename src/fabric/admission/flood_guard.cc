@@ -9,6 +9,8 @@ constexpr Duration kGuardStep = 8ms;
 constexpr Duration kStandingQueue = 8ms;
 constexpr Duration kShedTuplesLast = 4s;  // Old systems send their SYN again after 3 s.
 constexpr size_t kNetworkBytesInAMessage = 1024;
+constexpr size_t kUdpNetworksAt = sizeof(NetworkSet);
+static_assert(2 * kUdpNetworksAt - 1 <= UINT16_MAX);
 
 // A rush of real clients seems vain too, until their first handshakes have ended.
 constexpr double kVainInAFlood = 16'384;
@@ -201,6 +203,10 @@ void FloodGuard::on_get_networks(Peer& from, const msg::GetNetworks& question) {
   list_networks(question.is_new, [&](const msg::Networks& part) { node_.transport.send(from, part); });
 }
 
+void FloodGuard::on_networks(const msg::Networks& part) {
+  elsewhere_.of(part.at >= kUdpNetworksAt).add(part.at % kUdpNetworksAt, part.bits);
+}
+
 void FloodGuard::list_networks(bool with_others, absl::FunctionRef<void(const msg::Networks&)> send) {
   std::array<uint8_t, kNetworkBytesInAMessage> bits{};
   for (const bool by_udp : {false, true}) {
@@ -209,7 +215,8 @@ void FloodGuard::list_networks(bool with_others, absl::FunctionRef<void(const ms
     for (size_t at = 0; at < own.size(); at += bits.size()) {
       for (size_t index = 0; index < bits.size(); ++index)
         bits[index] = own[at + index] | (with_others ? others[at + index] : 0);
-      if (std::ranges::any_of(bits, std::identity())) send({by_udp, static_cast<uint16_t>(at), bits});
+      if (std::ranges::any_of(bits, std::identity()))
+        send({static_cast<uint16_t>(at + (by_udp ? kUdpNetworksAt : 0)), bits});
     }
   }
 }
@@ -241,7 +248,7 @@ void FloodGuard::tick(bool flows_wait) {
   sieve_->familiar = here_.tcp.all();
   sieve_->familiar_by_udp = here_.udp.all();
   std::ranges::transform(elsewhere_.tcp.all().bits, elsewhere_.of(traffic_[kDatagram].is_flood).all().bits,
-                         sieve_->known_elsewhere.bits.begin(), std::bit_or<uint8_t>());
+                         sieve_->known_elsewhere.bits.begin(), std::bit_or());
   note_shortage();
 }
 

@@ -60,7 +60,7 @@ class FloodGuard {
   }
 
   void on_get_networks(Peer& from, const msg::GetNetworks& question);
-  void on_networks(const msg::Networks& part) { elsewhere_.of(part.by_udp).add(part.at, part.bits); }
+  void on_networks(const msg::Networks& part);
 
   // How long a batch of the players' packets has waited, at most.
   void note_wait(Duration waited) { least_wait_ = std::min(least_wait_, waited); }
