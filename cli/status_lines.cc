@@ -49,6 +49,8 @@ void print_status_lines(const json& report) {
     if (site["servers_draining"] == true)
       fmt::print("The game servers of {} are draining.\n", cell_text(site["name"]));
   }
+  for (const json& name : report["forwarders_without_etcd"])
+    fmt::print("{} does not follow etcd, so no change reaches it.\n", cell_text(name));
   if (const json& weakness = report["etcd_depends_on"]; !weakness.is_null())
     fmt::print("etcd would lose its majority with {}.\n", cell_text(weakness));
   print_crowded_tables(report["crowded_tables"]);

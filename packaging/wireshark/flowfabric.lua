@@ -110,6 +110,7 @@ local MESSAGES = {
   { "Resent", "flow:flow isn is_question" },
   { "Crowded", "flow:flow" },
   { "Forget", "flow:flow host floor:ballot spread" },
+  { "LastClaim", "written read_to" },
 }
 local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.

@@ -81,11 +81,11 @@ struct ClaimedPorts {
 };
 ClaimedPorts ports_of(const HeldClaims& claims);
 
-// How far the forwarders count as having read the claims, for one that was written so long ago. A site that
+// Whether the forwarders count as having read a claim that was written so long ago. A site that
 // is this late costs its players a second round, since the other sites' homes put it right.
-inline EtcdRevision read_by_enough(ClaimsRead read, HeldClaim::Clock::duration waited) {
+inline bool is_read_by_enough(EtcdRevision written, ClaimsRead read, HeldClaim::Clock::duration waited) {
   constexpr Duration kWaitForEverySite = 700ms;
-  return waited < kWaitForEverySite ? read.by_all : read.by_quorum;
+  return written <= (waited < kWaitForEverySite ? read.by_all : read.by_quorum) && !read.none.covers(written);
 }
 
 auto unlocked(std::mutex& mutex, auto wait) {

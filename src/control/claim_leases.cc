@@ -43,6 +43,12 @@ void PortLeases::follow_services() {
   for (auto& [port, lease] : leases_) lease.is_held &= fits(port) || claims_.contains(port);
 }
 
+void PortLeases::note(ClaimsRead read) {
+  read_ = std::max(read_, read.by_quorum);
+  for (auto& [port, lease] : leases_)
+    lease.is_held &= !read.none.covers(lease.written) || claims_.contains(port);
+}
+
 void PortLeases::give_up_unread() {
   constexpr Duration kReadWithin = 3s;
   for (auto& [port, lease] : leases_) {
@@ -66,7 +72,7 @@ std::vector<ServicePort> PortLeases::find_spare(ServiceId service, size_t count,
   std::vector<ServicePort> found = spare_ports(service);
   std::erase_if(found, [&, now = Clock::now()](ServicePort port) {
     const Lease& lease = leases_.at(port);
-    return lease.written_at > now || lease.written > read_by_enough(read, now - lease.written_at);
+    return lease.written_at > now || !is_read_by_enough(lease.written, read, now - lease.written_at);
   });
   found.resize(std::min(found.size(), count));
   lacking_[service] = count - found.size();

@@ -28,7 +28,7 @@ class PortLeases {
   // Why there are too few.
   const std::string& shortage() const { return shortage_; }
   void give_up(ServicePort port);
-  void note(ClaimsRead read) { read_ = std::max(read_, read.by_quorum); }
+  void note(ClaimsRead read);
 
  private:
   using Clock = HeldClaim::Clock;

@@ -26,14 +26,14 @@ using All =
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
             ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
-            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, Crowded, Forget>;
+            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, Crowded, Forget, LastClaim>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
 constexpr uint8_t kKindsKnownToAll = 90;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
-                              GetRoster, Enrolled, Pass, Crowded>;
+                              GetRoster, Enrolled, Pass, Crowded, LastClaim>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
 using OnlyForStartup = mp_list<Roster, Outdated>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
@@ -46,7 +46,7 @@ using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fr
                          PortsUsed, PortsHeard, NoWayBack, Proven, IsProven, Resent, NamedData, ForPlayer,
                          ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused>;
 using OnLiveness =
-    mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way>;
+    mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way, LastClaim>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;

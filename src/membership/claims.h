@@ -3,6 +3,7 @@
 
 #include <array>
 #include <compare>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -18,13 +19,26 @@ struct ServicePort {
   auto operator<=>(const ServicePort&) const = default;
 };
 
+// A forwarder has read these revisions, and none was a claim of this host's. So if the host has been told of
+// a claim at one of them, the etcd that told it is not the fabric's.
+struct NoClaims {
+  EtcdRevision after = EtcdRevision::kNone;
+  EtcdRevision up_to = EtcdRevision::kNone;
+
+  bool covers(EtcdRevision written) const { return after < written && written <= up_to; }
+  bool operator==(const NoClaims&) const = default;
+};
+
 // How far the sites' forwarders have read the claims.
 struct ClaimsRead {
   EtcdRevision by_quorum = EtcdRevision::kNone;  // No round can then be won against a claim.
   EtcdRevision by_all = EtcdRevision::kNone;     // By a quorum, and by every site that is heard.
+  NoClaims none{};
 
   bool operator==(const ClaimsRead&) const = default;
 };
+
+using LastClaims = std::map<NodeId, EtcdRevision>;  // When each host last wrote one.
 
 class Claims {
  public:

@@ -134,7 +134,8 @@ struct Membership {
   // Retired hosts whose votes must still be kept. One that is in neither list is forgotten.
   std::vector<Retirement> retired;
   std::shared_ptr<const Steering> steering;
-  Claims claims;  // A retired host keeps its own until it has lapsed.
+  Claims claims;                                    // A retired host keeps its own until it has lapsed.
+  std::shared_ptr<const LastClaims> last_claims{};  // Null stands for unknown.
   std::shared_ptr<const Panels> panels = std::make_shared<Panels>();
   std::shared_ptr<const Blocks> blocks{};  // Null stands for none.
   SiteRecord site_record{};

@@ -4,10 +4,11 @@ import shutil
 import signal
 import subprocess
 from base64 import b64encode
+from urllib.request import Request
 
 import pytest
 from etcd_link import behind_a_link
-from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
+from loopback_fabric import DIRECT, PROGRAM, Fabric, eventually, flowfabric
 from test_commands import apply, service
 
 CLAIM = "/claim?ports=7778&owner=first&ttl_s=0"
@@ -80,6 +81,39 @@ def test_a_rebuild_keeps_players_and_all_that_was_confirmed(fabric: Fabric, is_r
     assert ids(fabric)["west-forwarder"] > max(before.values())
     assert fabric.play(player)[0] == "west"
     assert fabric.play(20000)[0] != "west"
+
+
+def test_an_agent_follows_a_rebuild_though_another_user_had_taken_etcd_further(files: Fabric) -> None:
+    files.etcd_bytes = 100_000_000
+    files.start_all()
+    put = Request(f"{files.etcd}/v3/kv/put", b'{"key": "%b"}' % b64encode(b"/another/user"))
+    for _ in range(2500):
+        DIRECT.open(put).close()
+    files.restart("west-agent")
+    await_followers(files)
+    lose_etcd(files)
+    files.run("etcd", "rebuild")
+    await_followers(files)
+    eventually(lambda: files.post("west-agent", CLAIM.replace("7778", "7777")) == 200)
+
+
+def test_a_second_rebuild_may_have_the_first_clusters_id(fabric: Fabric) -> None:
+    words = fabric.processes["etcd"].args
+    fabric.kill("etcd")
+    shutil.rmtree(fabric.folder / "etcd")
+    fabric.spawn("etcd", words, ["--initial-cluster-token=second"])
+    eventually(lambda: fabric.run("etcd", "rebuild"))
+    await_followers(fabric)
+    lose_etcd(fabric)
+    eventually(lambda: fabric.run("etcd", "rebuild"))
+    await_followers(fabric)
+
+
+def test_status_names_a_forwarder_that_does_not_follow_etcd(files: Fabric) -> None:
+    link = behind_a_link(files, "east-forwarder")
+    files.start_all()
+    link.close()
+    eventually(lambda: "east/0 does not follow etcd" in files.run("status"))
 
 
 def test_a_rebuild_is_repeated_and_ends_a_silent_forwarder_that_knew_more(files: Fabric) -> None:

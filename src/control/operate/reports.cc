@@ -111,6 +111,17 @@ json crowded_tables(const Survey& survey) {
   return tables;
 }
 
+json forwarders_without_etcd(const Survey& survey) {
+  json names = json::array();
+  for (const SurveyedSite& site : survey.sites) {
+    for (const SurveyedForwarder& forwarder : site.forwarders) {
+      if (field(forwarder.status, "etcd_reachable") == false)
+        names.push_back(field(forwarder.status, "name"));
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 json fabric_report(const Survey& survey) {
@@ -129,6 +140,7 @@ json fabric_report(const Survey& survey) {
   const auto if_seen = [&](const json& value) { return survey.view.is_null() ? json() : value; };
   return {{"sites", sites},
           {"etcd_reachable", survey.revision != Revision::kNone && survey.etcd_alarm.empty()},
+          {"forwarders_without_etcd", forwarders_without_etcd(survey)},
           {"etcd_depends_on", weakness ? json(*weakness) : json()},
           {"seen_by", field(survey.view, "name")},
           {"roll", survey.roll().size()},

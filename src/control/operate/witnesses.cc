@@ -1,5 +1,7 @@
 #include "control/operate/witnesses.h"
 
+#include <sodium.h>
+
 #include <thread>
 
 #include "control/registry/rebuild.h"
@@ -10,9 +12,36 @@ namespace {
 
 constexpr Duration kReadWithin = 8s;  // A forwarder may have to find that its watch is silent.
 constexpr Duration kFirstPause = 5ms;
+constexpr Duration kFirstCallsPause = 50ms;
 constexpr Duration kLongestPause = 200ms;
 constexpr Duration kCopyPatience = 10s;
 constexpr size_t kAskedInASite = 3;
+
+// True if one has written its registration since, or none is registered.
+bool call_another_forwarder(Operator& operations, EtcdRevision written) {
+  const KeySpace& keys = operations.keys();
+  std::vector<etcd::Entry> uncalled;
+  bool has_any = false;
+  for (const etcd::Entry& entry : operations.read(etcd::Txn().read_under(keys.forwarders())).entries) {
+    if (!entry.key.starts_with(keys.forwarders())) continue;
+    has_any = true;
+    if (decode_registration(entry, 0).claimed) continue;
+    if (entry.modified > written) return true;
+    uncalled.push_back(entry);
+  }
+  if (!uncalled.empty())  // Not in their order, since a whole site may be dark.
+    operations.call_forwarder(uncalled[randombytes_uniform(static_cast<uint32_t>(uncalled.size()))]);
+  return !has_any;
+}
+
+bool answers_through_etcd(Operator& operations, EtcdRevision written) {
+  const Time end = clock_now() + kReadWithin;
+  for (Duration pause = kFirstCallsPause; clock_now() < end; pause = std::min(2 * pause, kLongestPause)) {
+    if (call_another_forwarder(operations, written)) return true;
+    std::this_thread::sleep_for(pause);
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -67,7 +96,10 @@ void Witnesses::confirm(Operator& operations, EtcdRevision written) {
         (may_have_had(operations.client(), report.last_write) ? agrees : differs) = true;
       return agrees;
     });
-    if (agrees || !has_answer) return;
+    if (agrees) return;
+    // A list writes nothing, and must work while no forwarder runs.
+    if (!has_answer && (written == EtcdRevision::kNone || answers_through_etcd(operations, written))) return;
+    if (!has_answer) break;
     if (differs) {
       throw Refused(
           "the etcd that answered lacks writes that the forwarders have read, so nothing in it is in force; "

@@ -12,7 +12,8 @@ class Witnesses {
  public:
   Witnesses(const Config& config, AdminClient& admins) : config_(config), admins_(admins) {}
 
-  // Waits until a forwarder has read this etcd up to `written`. Throws Refused if some answer and none does.
+  // Waits until a forwarder has read this etcd up to `written`. If no admin port answers, it calls them
+  // through etcd itself. Throws Refused if some are registered and none does.
   void confirm(Operator& operations, EtcdRevision written);
 
   struct Newest {

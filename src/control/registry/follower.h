@@ -33,9 +33,11 @@ class Follower {
   void run();
   // Throws unless the etcd that answers `client` has all that this node has seen.
   void check_history(etcd::Client& client);
-  // By a read of KeySpace::rebuilt(): that has happened since this node last followed etcd.
+  // By a read of KeySpace::rebuilt(): that has happened since this node last followed etcd. Only the fabric's
+  // own writes count, since another user of etcd may have taken its revision further than the rebuild does.
   bool has_missed_rebuild(const etcd::Outcome& read) const {
-    return read.find(keys_.rebuilt()).modified > newest_;
+    return read.find(keys_.rebuilt()).modified >
+           std::max(last_write_.modified, static_cast<EtcdRevision>(oldest_));
   }
   etcd::Client& client() { return client_; }
 
@@ -72,7 +74,8 @@ class Follower {
   void take_fabric(const etcd::Entry& entry);
   // False if etcd has compacted that revision.
   bool check_last_write(etcd::Client& client) const;
-  void begin_after(Rebuilt rebuilt);
+  void begin_after(const etcd::Entry& rebuilt, etcd::Client& client);
+  static void require_revision(const etcd::Outcome& read, EtcdRevision seen);
   void remember(const etcd::Entry& change);
   void apply(Mirror& mirror, const etcd::Entry& change);
   void read_everything(etcd::Txn txn);

@@ -38,6 +38,14 @@ void Mirror::adopt(SiteRecord record) {
   site_record_ = std::move(record);
 }
 
+void Mirror::note_claim(ServicePort port, const etcd::Entry& change) {
+  const NodeId host = decode_claim(change).host;
+  claims_.set(port, host);
+  if (host == NodeId::kNone) return;
+  last_claims_[host] = std::max(last_claims_[host], change.modified);
+  shared_last_claims_.reset();
+}
+
 void Mirror::apply(const etcd::Entry& change) {
   if (change.key == keys_.services()) services_ = change;
   const KeySpace::Meaning key = keys_.meaning_of(change.key);
@@ -67,6 +75,7 @@ void Mirror::apply(const etcd::Entry& change) {
     case KeySpace::Kind::kRetired:
       store(retired_, NodeId{key.number}, change,
             [&] { return decode_tombstone(change, NodeId{key.number}); });
+      if (!change.exists()) last_claims_.erase(NodeId{key.number});
       break;
     case KeySpace::Kind::kDrain:
       site.drains = decode_drains(change);
@@ -76,7 +85,7 @@ void Mirror::apply(const etcd::Entry& change) {
       site.shared.hosts.reset();
       break;
     case KeySpace::Kind::kClaim:
-      claims_.set(key.claimed, decode_claim(change).host);
+      note_claim(key.claimed, change);
       break;
     case KeySpace::Kind::kBlock:
       store(blocks_, change.key, change, [&] { return decode_block(change).on_own_clock(); });
@@ -135,6 +144,8 @@ std::shared_ptr<const Membership> Mirror::snapshot() {
   auto next = std::make_shared<Membership>();
   next->revision = revision_;
   next->claims = claims_;
+  if (!shared_last_claims_) shared_last_claims_ = std::make_shared<LastClaims>(last_claims_);
+  next->last_claims = shared_last_claims_;
   if (!shared_blocks_) {
     shared_blocks_ = std::make_shared<Blocks>();
     for (const auto& [key, block] : blocks_) shared_blocks_->push_back(block);

@@ -52,6 +52,7 @@ class Mirror {
   };
 
   void adopt(SiteRecord record);
+  void note_claim(ServicePort port, const etcd::Entry& change);
   void note(Revision revision) { revision_ = std::max(revision_, revision); }
 
   KeySpace keys_;
@@ -62,6 +63,9 @@ class Mirror {
   std::vector<Site> sites_;
   std::map<NodeId, Retirement> retired_;
   Claims claims_;
+  LastClaims last_claims_;
+  std::shared_ptr<const LastClaims>
+      shared_last_claims_;  // Null if they have changed since the last snapshot.
   std::map<std::string, Block> blocks_;
   std::shared_ptr<Blocks> shared_blocks_;  // Null if they have changed since the last snapshot.
   std::set<NodeId> with_closed_tuples_;

@@ -94,6 +94,7 @@ class Operator {
   etcd::Outcome read(etcd::Txn txn);
   bool write(etcd::Txn txn, const Premise& premise);
   const KeySpace& keys() const { return keys_; }
+  void call_forwarder(const etcd::Entry& entry) { store_.call_forwarder(entry); }
   etcd::Client& client() { return store_.client(); }
 
  private:

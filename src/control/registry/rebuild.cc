@@ -7,6 +7,7 @@
 namespace ff {
 namespace {
 
+constexpr Duration kMembersPatience = 3s;
 constexpr Duration kPatience = 10s;
 // The lost etcd may have given a few ids that no forwarder had read yet. So many are left unused.
 constexpr uint64_t kUnusedRevisions = 2000;
@@ -23,6 +24,28 @@ class Rebuild {
         fabric_(decode_fabric(copy_.find(keys_.fabric()))) {
     store_.set_sites(fabric_.sites);
     store_.client().check_cluster();
+  }
+
+  void require_fit_members() {
+    const etcd::Cluster cluster = store_.client().cluster();
+    const etcd::Entry old_id = copy_.find(keys_.cluster());
+    const std::vector<std::string>& endpoints = config_.etcd.endpoints;
+    std::vector<std::string> silent;
+    std::ranges::copy_if(endpoints, std::back_inserter(silent),
+                         [&](const auto& one) { return !answers(one); });
+    const size_t heard = endpoints.size() - silent.size();
+    if (silent.empty() || !old_id.exists()) return;
+    if (cluster.id == old_id.value && heard < cluster.members.size()) {
+      throw Refused(
+          fmt::format("refused: {} may return with its old data, and this etcd would take it in; start "
+                      "the empty members with a new ETCD_INITIAL_CLUSTER_TOKEN",
+                      fmt::join(silent, ", ")));
+    }
+    if (cluster.id != old_id.value && store_.client().has_heard_too_few()) {
+      throw Refused(
+          "refused: the running nodes follow no new etcd while most of etcd.endpoints are silent; "
+          "start members at most of those addresses");
+    }
   }
 
   // Every later write requires this one, so of two rebuilds only the later goes on.
@@ -94,6 +117,16 @@ class Rebuild {
     throw Refused("etcd has changed during the rebuild; unless another is running, run this again");
   }
 
+  bool answers(const std::string& endpoint) const {
+    EtcdConfig alone = config_.etcd;
+    alone.endpoints = {endpoint};
+    try {
+      return !etcd::Client(alone, kMembersPatience).cluster().id.empty();
+    } catch (const etcd::Unavailable&) {
+      return false;
+    }
+  }
+
   void require_loss(const FabricRecord& found, const etcd::Entry& last_write) {
     if (found.seed_fingerprint != fabric_.seed_fingerprint)
       throw Refused(fmt::format("refused: this etcd holds another fabric under {}", keys_.all()));
@@ -152,6 +185,7 @@ bool may_have_had(etcd::Client& client, const etcd::Entry& write) {
 void rebuild_etcd(const Config& config, const CopyReport& copy,
                   absl::FunctionRef<void(uint64_t)> on_advance) {
   Rebuild rebuild(config, copy);
+  rebuild.require_fit_members();
   rebuild.mark(copy.last_write);
   rebuild.advance(on_advance);
   rebuild.fill();

@@ -55,6 +55,9 @@ class Store {
   // is retired in the same transaction. Throws while a node at another IP address has the key,
   // unless that is a forwarder which has left a claim of an earlier call unanswered.
   NodeId register_node(etcd::Entry entry, const Registration& registration);
+  // Claims a forwarder's number. If it runs and follows this etcd, it answers by writing its registration
+  // anew. Returns the revision of the call, or kNone if `entry` has been written anew already.
+  EtcdRevision call_forwarder(const etcd::Entry& entry);
   // Rewrites a registration under the id that it names, unless that id has been retired.
   void update_registration(const std::string& key, const Registration& registration);
   // Takes a host's lease or gives it up, unless that is done already. False if the id has been retired.

@@ -5,6 +5,7 @@
 #include "fabric/cluster/roster.h"
 #include "fabric/cluster/service_reports.h"
 #include "fabric/peers/epochs.h"
+#include "fabric/placement/claims_read.h"
 
 namespace ff {
 namespace {
@@ -412,6 +413,7 @@ void Monitor::send_views() {
     if (watched.site != node_.self.site) {
       node_.transport.send(*peer, view_);
     } else {
+      if (peer->is_host) send_last_claim(node_, *peer);
       (peer->is_host || watched.beat.host ? to_hosts_ : to_forwarders_).send(*peer, view_);
     }
   }

@@ -35,5 +35,9 @@ struct Claimed {  // Answers a Propose: by newer claims than its own, the port i
   NodeId owner;
   EtcdRevision claims;
 };
+struct LastClaim {  // From a monitor to a host of its site, with each view.
+  EtcdRevision written;
+  EtcdRevision read_to;
+};
 
 }  // namespace ff::msg
