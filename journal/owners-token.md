@@ -22,6 +22,6 @@ Both were prototypes outside the product, run in a network namespace against a l
 | Attempt | Result | Why it was dropped |
 |---|---|---|
 | The node leaves an nftables rule that drops what other users send from its port. | The stranger got nothing, until `nft flush ruleset`. It then got the token. | Debian's firewall does that at each reload, and a stopped node cannot put the rule back. The rule also outlives the package, and would silence the port's next rightful user. |
-| A process of the node's user keeps the port bound, with `SO_REUSEPORT` and no `listen`. | The stranger could not bind, but neither could the node. With `SO_REUSEPORT` it could, and so could a second node beside it. | The exclusive bind is what keeps claims from a handover's successor until it has the claim book. It also needs a process that outlives the node, which a container has not. |
+| A process of the node's user keeps the port bound, with `SO_REUSEPORT` and no `listen`. | The stranger could not bind, but neither could the node. With `SO_REUSEPORT` it could, and so could a second node beside it. | A handover's two processes, or two nodes given one port by mistake, would share the requests. It also needs a process that outlives the node, which a container has not. |
 
 Neither helps against a reader of the plain HTTP.
