@@ -41,8 +41,7 @@ TEST_F(RebuiltMembersTest, OneMayBeAwayIfTheOthersHaveANewToken) {
 
 TEST_F(RebuiltMembersTest, ANewClusterNeedsMostOfTheAddresses) {
   start_empty(2, {"--initial-cluster-token=new"});
-  cluster.crash(1);
-  cluster.force_the_first_apart();
+  cluster.force_down_to_the_first();
   run(etcd::Txn().read("ready"));
   EXPECT_THAT([&] { rebuild(); },
               testing::ThrowsMessage<Refused>(testing::HasSubstr("most of those addresses")));

@@ -28,10 +28,10 @@ def start_out_of_reach(files: Fabric) -> Fabric:
     """No command reaches a forwarder's admin port."""
     files.start_all()
     for node in (node for node in files.nodes if node.endswith("forwarder")):
-        before = files.stored("forwarder/")
+        before = files.stored("common/forwarder/")
         files.edit(node, f'admin = "{files.config(node)["node"]["admin"]}"', "")
         files.restart(node)
-        eventually(lambda before=before: files.stored("forwarder/") != before)
+        eventually(lambda before=before: files.stored("common/forwarder/") != before)
     return files
 
 
