@@ -11,3 +11,5 @@ Deriving the removal's drain from the site's standing would be simpler, but node
 **Cost.** Two optional fields in the record.
 
 **Test.** `test_undoing_a_removal_leaves_the_operators_own_drains`.
+
+A later tester of those tools found that a removal that had finished still erased its hosts' drains and weights. It now leaves them: `test_a_finished_removal_is_undone_with_the_hosts_drains`.

@@ -4,7 +4,7 @@
 
 **Cause.** The command treated the hosts as gone for good, though the runbook advises it for a site that will return.
 
-**Fix.** It leaves their overrides. `site remove` and `backend retire` still erase them.
+**Fix.** It leaves their overrides. `backend retire` still erases them.
 
 **Cost.** A key in etcd for each such host.
 

@@ -86,6 +86,10 @@ void PortLeases::give_up(ServicePort port) {
   if (const auto found = leases_.find(port); found != leases_.end()) found->second.is_held = false;
 }
 
+void PortLeases::keep_only(const std::vector<ServicePort>& sorted) {
+  for (auto& [port, lease] : leases_) lease.is_held &= std::ranges::binary_search(sorted, port);
+}
+
 void PortLeases::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   Store store(*config_, kLeasePatience, stop);

@@ -28,6 +28,7 @@ class PortLeases {
   // Why there are too few.
   const std::string& shortage() const { return shortage_; }
   void give_up(ServicePort port);
+  void keep_only(const std::vector<ServicePort>& sorted);
   void note(ClaimsRead read);
 
  private:

@@ -437,7 +437,7 @@ void ControlPlane::note(LeaseNeed need) {
 }
 
 void ControlPlane::note_claims_read(const Agent& agent) {
-  const ClaimBook::Progress progress{parts_->claimed().version, agent.claims_read()};
+  const ClaimBook::Progress progress{parts_->claimed().version, agent.claims_read(), parts_->view.rebuilt_at};
   if (std::exchange(parts_->claims_progress, progress) != progress)
     parts_->background.post([parts = parts_.get(), progress] { parts->claims->note(progress); });
 }

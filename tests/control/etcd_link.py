@@ -21,6 +21,7 @@ class EtcdLink:
         self.answers = threading.Event()
         self.answers.set()
         self.is_open = True
+        self.passes_ends = True
         self.streams: list[bytearray] = []
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -45,6 +46,8 @@ class EtcdLink:
                     requests += data
                     self.on_request(data)
                 sink.sendall(data)
+        if requests is None and not self.passes_ends:
+            return
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
         source.close()

@@ -132,6 +132,15 @@ def test_a_retired_sites_hosts_return_with_their_drains(fabric: Fabric) -> None:
     assert eventually(lambda: fabric.ask("backend", "list", "east"))[0]["draining"]
 
 
+def test_a_finished_removal_is_undone_with_the_hosts_drains(fabric: Fabric) -> None:
+    fabric.run("backend", "drain", "east/host0")
+    eventually(lambda: fabric.run("site", "remove", "east", "--wait", "--force"))
+    fabric.kill("east-forwarder", "east-agent")
+    fabric.run("site", "add", "east", "--force")
+    fabric.start("east-agent")
+    assert eventually(lambda: fabric.ask("backend", "list", "east"))[0]["draining"]
+
+
 def test_status_names_the_machine_that_etcd_needs(fabric: Fabric) -> None:
     assert f"etcd would lose its majority with the machine at {fabric.net}.9." in fabric.run("status")
 

@@ -25,8 +25,9 @@ def point_agent_at_a_copy(fabric: Fabric) -> str:
 
 
 def start_out_of_reach(files: Fabric) -> Fabric:
-    """No command reaches a forwarder's admin port."""
+    """No command reaches a forwarder's admin port, and the agent's file names a copy."""
     files.start_all()
+    point_agent_at_a_copy(files)
     for node in (node for node in files.nodes if node.endswith("forwarder")):
         before = files.stored("common/forwarder/")
         files.edit(node, f'admin = "{files.config(node)["node"]["admin"]}"', "")
@@ -55,7 +56,6 @@ def test_a_copy_that_is_ahead_gives_no_port_a_second_host(files: Fabric, ports: 
 
 def test_a_command_that_reaches_no_forwarder_is_confirmed_only_by_the_real_etcd(files: Fabric) -> None:
     fabric = start_out_of_reach(files)
-    point_agent_at_a_copy(fabric)
     assert "in force" in flowfabric("block", "add", "10.0.0.0/8", "--config", fabric.file(AGENT), status=1)
     fabric.kill("east-forwarder")
     fabric.run("block", "add", "10.0.0.0/8")

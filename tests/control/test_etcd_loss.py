@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from base64 import b64encode
 from urllib.request import Request
 
@@ -107,6 +108,31 @@ def test_a_second_rebuild_may_have_the_first_clusters_id(fabric: Fabric) -> None
     lose_etcd(fabric)
     eventually(lambda: fabric.run("etcd", "rebuild"))
     await_followers(fabric)
+
+
+def test_a_rebuild_undoes_no_release_that_the_forwarders_have_missed(files: Fabric) -> None:
+    link = behind_a_link(files, *(node for node in files.nodes if node.endswith("forwarder")))
+    files.start_all()
+    eventually(lambda: files.post("west-agent", "/claim?ports=7777&ttl_s=0") == 200)
+    link.close()
+    eventually(lambda: files.post("west-agent", "/release?ports=7777") == 200)
+    lose_etcd(files)
+    link.is_open = True
+    eventually(lambda: files.run("etcd", "rebuild"))
+    eventually(lambda: files.post("east-agent", "/claim?ports=7777") == 200)
+
+
+def test_a_rebuild_ends_no_young_agent_whose_watch_has_died_silently(files: Fabric) -> None:
+    link = behind_a_link(files, "west-agent")
+    files.start_all()
+    before = ids(files)
+    link.passes_ends = False
+    lose_etcd(files)
+    eventually(lambda: "lost its history" in files.log("west-agent"))
+    time.sleep(2)
+    files.run("etcd", "rebuild")
+    await_followers(files)
+    assert ids(files) == before
 
 
 def test_status_names_a_forwarder_that_does_not_follow_etcd(files: Fabric) -> None:

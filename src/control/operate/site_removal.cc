@@ -28,7 +28,6 @@ SiteRemoval::Progress SiteRemoval::advance() {
   if (progress.stage != Stage::kDone) return progress;
   for (const SurveyedHost& host : site.hosts) operations_.retire(host.record);
   for (const SurveyedForwarder& forwarder : site.forwarders) operations_.retire(forwarder.record);
-  operations_.forget_overrides(site_);
   return progress;
 }
 

@@ -39,6 +39,8 @@ class Follower {
     return read.find(keys_.rebuilt()).modified >
            std::max(last_write_.modified, static_cast<EtcdRevision>(oldest_));
   }
+  // The last rebuild in the history that it follows.
+  EtcdRevision rebuilt_at() const { return rebuilt_at_; }
   etcd::Client& client() { return client_; }
 
   // The rest is for another thread.
@@ -98,6 +100,7 @@ class Follower {
   std::vector<Stream> streams_;
   std::optional<Mirror> mirror_;  // Empty when everything must be read afresh.
   etcd::Entry last_write_;        // The newest that the mirror has taken, deletions apart.
+  EtcdRevision rebuilt_at_ = EtcdRevision::kNone;
   KnownWrites known_writes_{config_};
   EtcdCopy copy_;
   std::vector<etcd::Entry> override_writes_;

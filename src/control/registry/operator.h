@@ -59,8 +59,6 @@ class Operator {
   // A host's overrides stay, for the site's return.
   void retire(const HostRecord& host);
   void retire(const ForwarderRecord& forwarder);
-  // Of the site's hosts that are not registered.
-  void forget_overrides(SiteId site) { prune_overrides(keys_.hosts_of(site), 0); }
 
   // Makes the configuration's services the fabric's. Returns the names of those that changed.
   std::set<std::string> update_services();

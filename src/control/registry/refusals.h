@@ -36,7 +36,8 @@ class Marked : public HistoryLost {
  public:
   explicit Marked(bool with_proof)
       : HistoryLost(
-            "a node has found that it was restored from a snapshot or emptied; only if it was not, run "
+            "a node has found that it was restored from a snapshot or emptied; run `flowfabric etcd "
+            "rebuild`, or only if it was not, "
             "`flowfabric etcd unmark`"),
         has_proof(with_proof) {}
 

@@ -23,7 +23,8 @@ class Registry {
     // Null until the node is registered. An agent's has no host but its own, and no retirements.
     std::shared_ptr<const Membership> membership;
     EtcdRevision etcd_revision = EtcdRevision::kNone;  // How far a forwarder has read.
-    bool draining = false;                             // The operator has drained this forwarder or its site.
+    EtcdRevision rebuilt_at = EtcdRevision::kNone;
+    bool draining = false;  // The operator has drained this forwarder or its site.
     SiteSet drained_sites;
     Overrides overrides;  // An agent's own.
     std::map<std::string, Time> overridden_at;

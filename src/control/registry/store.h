@@ -81,6 +81,7 @@ class Store {
   EtcdRevision claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
   // Those that are still the host's. No claim that it has sent before takes effect afterwards.
   void release_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
+  std::vector<ServicePort> claimed_by(NodeId host);
   // These take kMaxPortsInAClaim ports at most. The second throws Refused if an unretired host has one.
   std::vector<ServicePort> claimed_by(NodeId host, std::span<const ServicePort> ports);
   void check_unclaimed(std::span<const ServicePort> ports);
@@ -132,6 +133,7 @@ class Store {
   void write_forgetting(const ForgetHost& change, const Membership& known);
   void write_retirement(const RetireHost& change, const Membership& known);
   std::vector<ServicePort> read_claims_of(NodeId host);
+  std::vector<ServicePort> claims_in(const etcd::Outcome& stored, NodeId host) const;
   void forget(NodeId host, std::span<const ServicePort> claimed);
   void write_seating(const Reseat& change, const Membership& known);
   void write_roll(const ChangeRoll& change, const SiteRecord& known);

@@ -5,8 +5,6 @@
 #include "fabric/cluster/roster.h"
 #include "fabric/cluster/service_reports.h"
 #include "fabric/peers/epochs.h"
-#include "fabric/placement/claims_read.h"
-
 namespace ff {
 namespace {
 
@@ -20,6 +18,16 @@ std::vector<NodeId> forwarders_of(const SiteMembers& site) {
   for (const ForwarderRecord& seated : site.seating->forwarders) ids.push_back(seated.node.id);
   for (const ForwarderRecord& registered : *site.forwarders) ids.push_back(registered.node.id);
   return ids;
+}
+
+// It goes before the view, which may make the host confirm that claim.
+void send_last_claim(Node& node, Peer& host) {
+  const Membership& membership = *node.peers.membership();
+  if (!membership.last_claims || membership.claims.read_to() == EtcdRevision::kNone) return;
+  const auto last = membership.last_claims->find(host.info.id);
+  node.transport.send(
+      host, msg::LastClaim{last != membership.last_claims->end() ? last->second : EtcdRevision::kNone,
+                           membership.claims.read_to()});
 }
 
 }  // namespace

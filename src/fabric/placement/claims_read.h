@@ -31,16 +31,6 @@ inline EtcdRevision read_by_every_panel(const Node& node, const std::array<EtcdR
   return least;
 }
 
-// It goes before the view, which may make the host confirm that claim.
-inline void send_last_claim(Node& node, Peer& host) {
-  const Membership& membership = *node.peers.membership();
-  if (!membership.last_claims || membership.claims.read_to() == EtcdRevision::kNone) return;
-  const auto last = membership.last_claims->find(host.info.id);
-  node.transport.send(
-      host, msg::LastClaim{last != membership.last_claims->end() ? last->second : EtcdRevision::kNone,
-                           membership.claims.read_to()});
-}
-
 inline ClaimsRead claims_read(const Node& node, NoClaims none = {}) {
   const Membership* membership = node.peers.membership();
   std::array<EtcdRevision, kMaxSites> read{};
