@@ -16,3 +16,8 @@ A site's loss ended only its own matches, whose players were told in 1.6 s. The 
 A pod answered its first player at most 0.28 s after Kubernetes called it ready, and at most 1.7 s after Agones did, while 24 started at once on three cores.
 
 Agones also names no ports on the pod, so `flowfabric/port` cannot use a `GameServer`'s names. To read them would take one more permission. The event now says to give the number.
+
+## The fixes for pods
+
+A development build of 1.64 ran in the same way, with a `Fleet` of nine and the cloud product `generic`. All 108 players kept their servers through a rollout and two crashes of each agent.
+After each of two `Shutdown()` calls the players were told in 0.8 s. The next pod was given the first one's IP address, and heard none of its players. A site's loss ended only its own matches, in 1.6 s.
