@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "tests/known_issue.h"
+
 namespace ff {
 namespace {
 
@@ -173,6 +175,38 @@ TEST_F(NudgerTest, TheEndOfAShortageUndoesBothEndsWholeBackOff) {
   constexpr int kDoublings = 7;  // Of 200 ms, in 40 s.
   for (const Direction direction : {Direction::kToClient, Direction::kToServer})
     EXPECT_GE(std::ranges::count(sent_, direction, &Sent::direction), kDoublings);
+}
+
+class LentNudgerTest : public NudgerTest {
+ protected:
+  LentNudgerTest() { lent_.emplace(node_, &kernel_); }
+
+  std::unique_ptr<SlotsControl> control_ = std::make_unique<SlotsControl>();
+  LentTables tables_{};
+  std::vector<LentHold> slots_{64};
+  HoldMemory kernel_{.control = control_.get(), .tables = &tables_, .slots = {std::span(slots_)}};
+};
+
+TEST_F(LentNudgerTest, AnOverloadLeavesBusyConnectionsInTheKernel) {
+  Hold& lent = connect(1, 2);
+  lent_->settle(lent);
+  ASSERT_TRUE(lent.lent);
+  connect(2, 2);
+  for (const Time end = node_.now() + 1500ms; node_.now() < end; run_for(kBeat)) node_.clocks.note_backlog();
+  run_for(200ms);
+  EXPECT_TRUE(lent.lent);
+  EXPECT_THAT(nudged(), ElementsAre(2));
+}
+
+using KnownIssueFreshConnections = LentNudgerTest;
+
+TEST_F(KnownIssueFreshConnections, TheirFirstMessagesCostTheAgentNothing) {
+  Hold& hold = connect(1, 2);
+  hold.client_is_young = hold.server_is_young = true;
+  hold.isn = kClientUna - 1;
+  hold.attempt_server_isn = kServerUna - 1;
+  lent_->settle(hold);
+  expect_known_issue("pass the agent", [&] { EXPECT_TRUE(hold.lent) << "they pass the agent"; });
 }
 
 TEST_F(NudgerTest, AClientThatIsHeardAgainIsLeftAlone) {

@@ -158,8 +158,12 @@ void Nudger::enlist(const Gap& gap, uint32_t record) {
   Hold& hold = table_.records()[record];
   if (hold.id == HoldId::kNone || (!gap.sites.has(hold.via_site) && !gap.forwarders.contains(hold.via)))
     return;
-  if (hold.flow.is_tcp()) lent_.take_back(hold);  // So that we see its client resume.
+  lent_.refresh(hold);
   const bool heard_lately = hold.heard_at + kBusyWithin >= to_seconds(node_.now());
+  // The kernel has served it through the agent's own overload, which its packets would only prolong.
+  const bool is_overload = gap.sites == SiteSet::all() && (gap.more_errors > 0 || node_.clocks.behind());
+  if (is_overload && hold.lent && heard_lately) return;
+  if (hold.flow.is_tcp()) lent_.take_back(hold);  // So that we see its client resume.
   const bool watch = heard_lately && half_open(hold);
   if (!(watch || established(hold)) || (hold.awaited && gap.more_errors == 0)) return;
   const bool busy = heard_lately || hold.server_acked != hold.server_next || hold.client_window_shut;
