@@ -18,6 +18,9 @@ The second run also had [the mended throttle](starved-soak.md#the-resets-traced)
 
 **A wrong turn.** At first a relieved forwarder acted as one that is cut off, and so deferred no SYN. Where the router did not follow, a flood then got 123 players refused. Now only its announcement changes.
 
+**Two regressions,** found by a model-labelled tester. With tables 53% full the sibling overflowed, and about 400 players were refused. With one of three sites dark, nobody got in while the seats moved.
+Seats now move only if the siblings would be at most three quarters full, and the other sites are a quorum.
+
 **Cost.** A byte more in `Beat` and in each exception, and one in `Report`. Relief moves a site's seats twice, and rehashes its players twice.
 
 **Left.** The first 1.2 s, a shortage that many share, and a site's only forwarder, which sends its players away but keeps its seats and stays its hosts' monitor. Single stalls of up to 600 ms relieve nobody, on purpose.

@@ -36,13 +36,17 @@ That run ended with a site dark, so nothing yet shows that the holds that were l
 
 A site's loss under 60,000 connections and 3,000 new a second held on five cores, with five copies and with three, as it does with 0.5.0.
 
-## Not built
+## The resets, traced
 
-A node that runs a few times a second still keeps its duties. In the simulator, such an agent had 4 to 15% of new players turned away, and such a forwarder up to 16% of another site's, once a third site was lost. With waits of up to 170 ms neither cost any.
+A run of 240 s on shared cores reset 327 players, again all of the agent that was being starved. We then read that agent's CPU time after each turn, in a small drill beside two busy loops.
+Just before its players were reset, eight turns in a row had brought it 2 to 51 µs each, and not the stated 300. So it had had no turn for 5 s, and the verdict was the promised one.
+The fault was the drill's, whose turns could pass in the wait for a core. It now repeats such a turn. With real kernels, an agent that was stopped for 700 ms at a time, for 20 s, kept its players.
 
-- An agent could close itself when it stutters. But a fabric whose hosts all stall together, as virtual machines do, would then refuse everybody.
-- The steward could unseat such a forwarder. But at peak load that moves its shards to siblings that are nearly as short.
+**The holds** were no leak. That run went on for 400 s without load, and ended with no hold and no vote. The first had waited for 210 s, and a UDP flow lasts for 300.
 
-Both need a comparison with the node's peers.
+**The agents' memory** rises in steps of up to 3 MB, which fit the queues of a starved node, and creeps as tables of a fixed size are first touched. We took no profile of the heap.
+A faster drill gave each agent about 140,000 connections, 70 crashes of forwarders and 55 of etcd's leader in 280 s, which is more than the whole soak does. Over the second half of it they grew by 0.3 to 0.4 MB.
 
-**Tests.** `Relay.AnswersOnlyForTheKernelThatItIsToldOf`, and `KnownIssueStarvedDuties.*`.
+A starved node is now [relieved of its duties](relief.md).
+
+**Tests.** `Relay.AnswersOnlyForTheKernelThatItIsToldOf`. The throttle has none of its own.

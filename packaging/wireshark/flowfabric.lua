@@ -45,7 +45,7 @@ local MESSAGES = {
   { "Returned", "received:ballot host hint:Votes packet:packet name:DatagramName id" },
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
-  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims services lacks_copies strain filtered" },
+  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims services lacks_copies strain flooded filtered" },
   { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting links:LinkLosses tenures sought speaks_for_all claims staffed services:ServiceVersions roll:RollCall whole strained swamped" },
   { "Echo", "sent" },
   { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census links_are_lossy hard_to_reach services:ServiceVersions roll:RollCall swamped" },

@@ -51,21 +51,20 @@ TEST(HoldIndex, EvenIfTheHashesCollideAtEitherEnd) {
 }
 
 // The least CPU time of three tries.
-std::clock_t time_to_fill(uint64_t shards_in_use) {
+std::clock_t time_to_fill(uint64_t every_nth_shard) {
   std::clock_t least = std::numeric_limits<std::clock_t>::max();
   for (int tries = 0; tries < 3; ++tries) {
-    std::mt19937_64 random(shards_in_use);
+    std::mt19937_64 random(every_nth_shard);
     HoldIndex index(4096);
     const std::clock_t began = std::clock();
-    for (uint32_t record = 0; record < 300'000; ++record) index.add(random() % (shards_in_use << 32), record);
+    for (uint32_t record = 0; record < 300'000; ++record)
+      index.add(random() & ~((every_nth_shard - 1) << 32), record);
     least = std::min(least, std::clock() - began);
   }
   return least;
 }
 
-TEST(HoldIndex, IsNoSlowerAtAHostWithASixthOfTheShards) {
-  EXPECT_LT(time_to_fill(4096 / 6), 5 * time_to_fill(4096));
-}
+TEST(HoldIndex, IsNoSlowerAtAHostWithOnlySomeShards) { EXPECT_LT(time_to_fill(64), 5 * time_to_fill(1)); }
 
 }  // namespace
 }  // namespace ff

@@ -181,6 +181,29 @@ TEST(AStarvedForwarder, CarriesOnIfItsPeersAreShortOfTimeToo) {
   }
 }
 
+void expect_seats_kept(Stage& stage) {
+  ForwarderProcess& slow = stage.fleet.forwarders.front();
+  slow.starve(300ms, 5ms, stage.world.now() + 10s);
+  EXPECT_FALSE(stage.world.timeline.run_until([&] { return seats_of(slow) == 0; }, 8s));
+  EXPECT_TRUE(slow.forwarder()->status().relieved);
+}
+
+TEST(AStarvedForwarder, KeepsItsSeatsIfEveryQuorumNeedsThem) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.darken(1);
+  stage.run_for(8s);
+  expect_seats_kept(stage);
+}
+
+TEST(AStarvedForwarder, KeepsItsSeatsIfItsSiblingHasNoRoom) {
+  Plan plan = punctual_plan({2, 2, 2}, /*udp=*/0);
+  plan.settings.max_flows = 256;
+  Stage stage(plan);
+  for (int wave = 0; wave < 6; ++wave) stage.connect();
+  ASSERT_GT(stage.fleet.forwarders.front().forwarder()->status().active_votes, 110);
+  expect_seats_kept(stage);
+}
+
 TEST(AForwarderThatPausesTwice, KeepsItsDuties) {
   Stage stage(plan_with({2, 2, 2}));
   ForwarderProcess& slow = stage.fleet.forwarders.front();

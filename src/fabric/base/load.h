@@ -34,7 +34,7 @@ class Load {
     if (inbox_behind_) slow_until_ = clocks_.awake() + kSlowFor;
   }
 
-  // Most forwarders of some site are short of time, and every round is more work for them.
+  // Most forwarders of some site are flooded and short of time, and every round is more work for them.
   void note_swamped_site(bool is_so) { has_swamped_site_ = is_so; }
   bool has_swamped_site() const { return has_swamped_site_; }
 

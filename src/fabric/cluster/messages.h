@@ -75,6 +75,7 @@ struct Beat {
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
   Strain strain;
+  bool flooded;  // A forwarder is putting first packets off.
   AddressBits filtered;
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
@@ -143,7 +144,7 @@ struct Report {  // From monitor to monitor.
   RollCall roll;
   Revision whole;  // Every holder of its seats has said that it is settled so far, and lacks no copies.
   bool strained;   // Some forwarder of its site is short of time.
-  bool swamped;    // Most of them are.
+  bool swamped;    // Most of them are, and are flooded too.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;

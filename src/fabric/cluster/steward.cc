@@ -15,6 +15,8 @@ constexpr Duration kEmptyAfter = kDoubtIsDeathAfter;
 constexpr Duration kStandInForSiblingAfter = 1s;
 // So may all of its monitors.
 constexpr Duration kStandInForMonitorsAfter = 2 * kStandInForSiblingAfter;
+constexpr double kRoomToRelieve = 0.75;  // How full the siblings' tables may get.
+constexpr double kRoomToGoOnRelieving = 0.9;
 
 bool has_hosts(const Membership& membership) {
   return !membership.retired.empty() ||
@@ -123,16 +125,38 @@ bool Steward::is_gathering(size_t registered) {
   return node_.now() < last_arrival_ + kGatheringForEach * static_cast<int64_t>(registered);
 }
 
-// A forwarder that comes back soon saves two moves. That is worth a wait if its shards can spare a home.
-Duration Steward::grace_for_the_dead() const {
+bool Steward::other_sites_are_a_quorum(size_t with_spare) const {
   const SiteSet others = SiteSet::first(node_.settings.sites).where([&](SiteId site) {
     return site != node_.self.site && node_.peers.site_alive(site) && intact(site);
   });
-  const auto has_a_spare = [&](Panel panel) {
-    return !panel.voters.has(node_.self.site) || (panel.voters & others).size() > panel.majority();
+  const auto is_so = [&](Panel panel) {
+    return !panel.voters.has(node_.self.site) ||
+           (panel.voters & others).size() >= panel.majority() + with_spare;
   };
-  return std::ranges::all_of(node_.peers.membership()->panels->distinct, has_a_spare) ? kUnseatAfter
-                                                                                      : Duration{};
+  return std::ranges::all_of(node_.peers.membership()->panels->distinct, is_so);
+}
+
+// A forwarder that comes back soon saves two moves. That is worth a wait if its shards can spare a home.
+Duration Steward::grace_for_the_dead() const {
+  return other_sites_are_a_quorum(/*with_spare=*/1) ? kUnseatAfter : Duration{};
+}
+
+// A slow home is better than one that is full, or that every quorum must wait for while it catches up.
+void Steward::leave_out_the_relieved(std::vector<ForwarderRecord>& wanted) const {
+  const auto is_relieved = [&](const ForwarderRecord& one) { return node_.peers.is_relieved(one.node.id); };
+  const auto can_stand_in = [&](const ForwarderRecord& one) {
+    return !is_relieved(one) && !node_.peers.find(one.node.id)->draining();
+  };
+  if (std::ranges::none_of(wanted, is_relieved) || std::ranges::none_of(wanted, can_stand_in)) return;
+  const std::vector<ForwarderRecord>& seated =
+      node_.peers.membership()->sites[node_.self.site].seating->forwarders;
+  const auto others = static_cast<double>(std::ranges::count_if(wanted, std::not_fn(is_relieved)));
+  const double their_use = table_use_() * static_cast<double>(seated.size()) / others;
+  const bool may_unseat = their_use <= kRoomToRelieve && other_sites_are_a_quorum(/*with_spare=*/0);
+  std::erase_if(wanted, [&](const ForwarderRecord& one) {
+    const bool has_seats = std::ranges::binary_search(seated, one.number, {}, &ForwarderRecord::number);
+    return is_relieved(one) && (has_seats ? may_unseat : their_use <= kRoomToGoOnRelieving);
+  });
 }
 
 // The monitors hear it, and it says that it hears them.
@@ -165,11 +189,7 @@ std::optional<Reseat> Steward::own_reseat() {
     if (has_seats) staying.push_back(forwarder);
     if (has_seats || has_proved_itself(peer)) wanted.push_back(forwarder);
   }
-  const auto is_relieved = [&](const ForwarderRecord& one) { return node_.peers.is_relieved(one.node.id); };
-  const auto can_stand_in = [&](const ForwarderRecord& one) {
-    return !is_relieved(one) && !node_.peers.find(one.node.id)->draining();
-  };
-  if (std::ranges::any_of(wanted, can_stand_in)) std::erase_if(wanted, is_relieved);
+  leave_out_the_relieved(wanted);
   if (wanted.empty() || (!has_hosts(membership) && is_gathering(site.forwarders->size())))
     return std::nullopt;
   if (staying.empty() || !has_hosts(membership)) staying = wanted;

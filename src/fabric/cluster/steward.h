@@ -12,8 +12,12 @@ namespace ff {
 
 class Steward {
  public:
-  Steward(Node& node, const Monitor& monitor, ForwarderPorts& ports)
-      : node_(node), monitor_(monitor), ports_(ports), started_at_(node.now()) {}
+  Steward(Node& node, const Monitor& monitor, std::function<double()> table_use, ForwarderPorts& ports)
+      : node_(node),
+        monitor_(monitor),
+        table_use_(std::move(table_use)),
+        ports_(ports),
+        started_at_(node.now()) {}
 
   // The rest of a large fleet is spared the monitors' work. It only looks at its seats now and then.
   Time tick();
@@ -44,7 +48,9 @@ class Steward {
   bool heard_by_quorum() const;
   bool is_gathering(size_t registered);
   bool has_proved_itself(const Peer& forwarder) const;
+  bool other_sites_are_a_quorum(size_t with_spare) const;
   Duration grace_for_the_dead() const;
+  void leave_out_the_relieved(std::vector<ForwarderRecord>& wanted) const;
   std::optional<Reseat> own_reseat();
   std::optional<Reseat> dark_site_to_empty() const;
   std::optional<Reseat> closed_site_to_empty() const;
@@ -58,6 +64,7 @@ class Steward {
 
   Node& node_;
   const Monitor& monitor_;
+  std::function<double()> table_use_;  // The share of this home's table that is taken.
   ForwarderPorts& ports_;
   Time started_at_;
   Periodic seats_timer_{kBeat};

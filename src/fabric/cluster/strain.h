@@ -40,9 +40,11 @@ struct StrainTally {
   size_t all = 0;
   size_t strained = 0;
   size_t starved = 0;
+  size_t swamped = 0;
   bool outsiders_are_strained = false;  // They would stand in for a node that has no peer in its site.
 
-  void add(msg::Strain strain) {
+  void add(msg::Strain strain, bool flooded) {
+    swamped += strain != msg::Strain::kNone && flooded ? 1 : 0;
     ++all;
     strained += strain != msg::Strain::kNone ? 1 : 0;
     starved += strain == msg::Strain::kStarved ? 1 : 0;

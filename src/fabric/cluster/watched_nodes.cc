@@ -140,7 +140,7 @@ StrainTally WatchedNodes::tally_strain(bool of_hosts) const {
     const msg::Beat& beat = watched.beat;
     if (watched.site != node_.self.site || beat.host != of_hosts || !watched.listened.heard_at) continue;
     if (!of_hosts && (beat.closed & msg::kTakesNoPlayers) != 0) continue;
-    if (watched.contact(node_.clocks) != Contact::kDead) tally.add(beat.strain);
+    if (watched.contact(node_.clocks) != Contact::kDead) tally.add(beat.strain, beat.flooded);
   }
   return tally;
 }
@@ -157,7 +157,7 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
   forwarders.outsiders_are_strained = other_sites_are_strained;
   const StrainTally hosts = tally_strain(/*of_hosts=*/true);
   report.strained = forwarders.strained > 0;
-  report.swamped = 2 * forwarders.strained > forwarders.all;
+  report.swamped = 2 * forwarders.swamped > forwarders.all;
   uint32_t tenures = 0;
   bool lags = false;
   for (const auto& [id, watched] : watched_) {
