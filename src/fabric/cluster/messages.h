@@ -75,7 +75,7 @@ struct Beat {
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
   Strain strain;
-  bool flooded;  // A forwarder is putting first packets off.
+  bool flooded;  // A forwarder defers first packets, or many go unconfirmed.
   AddressBits filtered;
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
