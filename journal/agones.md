@@ -20,4 +20,4 @@ Agones also names no ports on the pod, so `flowfabric/port` cannot use a `GameSe
 ## The fixes for pods
 
 A development build of 1.64 ran in the same way, with a `Fleet` of nine and the cloud product `generic`. All 108 players kept their servers through a rollout and two crashes of each agent.
-After each of two `Shutdown()` calls the players were told in 0.8 s. The next pod was given the first one's IP address, and heard none of its players. A site's loss ended only its own matches, in 1.6 s.
+After each of two `Shutdown()` calls the players were told within 1.2 s. Each next pod was given the last one's IP address, and answered none of its players. A site's loss ended only its own matches, in 1.6 s.
