@@ -14,9 +14,11 @@
 
 ## Its players now go to another host
 
-That cost was a regression from 0.5.0. A heartbeat now has 28 bits for the addresses that the host cannot send from, the monitors pass them on, and placement prefers a host without the flow's bit.
+That cost was a regression from 0.5.0. A heartbeat now uses the highest 28 bits of `closed` for the addresses that the host cannot send from, the monitors pass them on, and placement prefers a host without the flow's bit.
 It is only a preference, so two addresses that share a bit cost balance or nearness, and never a refusal. Claims and address affinity still come first.
 
-**Cost.** One more byte in each heartbeat and exception. A page of changes holds 20 exceptions, where it held 24.
+**Cost.** A fabric that has had over 36 services needs those bits, and keeps the refusals. A page of changes holds 20 exceptions, where it held 24.
+
+**Failed.** A field of its own broke the upgrade from 0.5.0, which reads the same messages.
 
 **Test.** `test_the_players_of_a_filtered_address_go_to_another_host`, which was an expected failure.

@@ -76,7 +76,6 @@ struct Beat {
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
   Strain strain;
   bool flooded;  // A forwarder defers first packets, or many go unconfirmed.
-  AddressBits filtered;
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
   EtcdRevision ready;     // Every living node is ready for this one.
@@ -91,7 +90,6 @@ struct Exception {  // A node that is not simply alive and open.
   bool retired;   // It stays dead, though later lists may leave it out.
   bool echoes;    // Its kernel answers a monitor, which may never have heard its agent.
   bool relieved;  // It is starved, and its peers have time for its duties.
-  AddressBits filtered;
 
   bool operator==(const Exception&) const = default;
 };

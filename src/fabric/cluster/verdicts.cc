@@ -194,7 +194,6 @@ class Tally {
       if (said.contact < best.contact) best = said;
       if (said.contact != best.contact) continue;
       best.closed |= said.closed;
-      best.filtered |= said.filtered;
       best.deaf |= said.deaf;
       best.echoes |= said.echoes;
     }

@@ -172,11 +172,9 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
     const bool relieved = relieves(id, beat, forwarders, hosts);
     const bool echoes = !lives && contact != Contact::kDead &&
                         watched.stall.goes_on(watched.listened.silent_since(), node_.clocks);
-    if (!lives || deaf || relieved || beat.closed != 0 || beat.filtered != 0 || !is_local ||
-        registered_at(id) > report.covers)
+    if (!lives || deaf || relieved || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
       report.exceptions.push_back(
-          lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless, false, false, relieved,
-                                 beat.filtered}
+          lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless, false, false, relieved}
                 : msg::Exception{
                       .node = id, .contact = contact, .deaf = deaf, .echoes = echoes, .relieved = relieved});
     if (!lives && tenures_.contains(id)) report.speaks_for_all = false;

@@ -155,9 +155,7 @@ void GateDelivery::on_tunnelled(Bytes datagram) {
   if (inside.empty()) return;
   Peer* from = node_.peers.find(header.from);
   if (from == nullptr) return node_.counters.add(Counter::kDatagramRetiredSender);
-  if (tries_width)
-    return node_.transport.send(
-        *from, msg::PortsHeard{.wide = static_cast<PortSet>(1U << header.port % kTunnelPorts)});
+  if (tries_width) return node_.transport.send(*from, msg::PortsHeard::for_padded(header.port));
   on_data(*from, {header.hold, with_finished_checksum(packet, mended_)});
 }
 

@@ -199,7 +199,7 @@ void LentRoutes::on_ports_heard(Peer& from, const msg::PortsHeard& answer) {
   const auto found = hosts_.find(from.info.id);
   if (!in_use() || found == hosts_.end()) return;
   Host& host = found->second;
-  if (answer.wide != 0) return host.widths.on_heard(answer.wide);
+  if (answer.wide() != 0) return host.widths.on_heard(answer.wide());
   PortSet& ports = memory_.hosts[LentHost::place_of(host.tag)].heard_ports;
   const PortSet used = answer.sent.ports();
   const PortSet heard = used & answer.heard.ports();

@@ -14,7 +14,12 @@ struct PortsHeard {
   PortCounts sent;
   PortCounts heard;
   bool is_overloaded;  // The agent may have dropped the others itself.
-  PortSet wide;        // If any, it says only that a padded tunnel has come by these.
+
+  // The answer to a padded tunnel has counts that no round reaches.
+  static PortsHeard for_padded(uint16_t port) {
+    return {{UINT64_MAX, UINT64_MAX}, {1U << port % kTunnelPorts, 0}, false};
+  }
+  PortSet wide() const { return (sent.low & sent.high) == UINT64_MAX ? static_cast<PortSet>(heard.low) : 0; }
 };
 
 }  // namespace ff::msg

@@ -37,7 +37,6 @@ struct Brief {  // What it takes to reset a client of a host in trouble, should 
 struct NoWayBack {  // The host has no route to this client, which is to be reset at `seq`.
   Flow flow;
   uint32_t seq;
-  bool is_connecting;  // `seq` is then its SYN's.
 };
 struct ForPlayer {  // A notice or a probe, from a node whose own may not get out.
   Flow flow;

@@ -90,10 +90,14 @@ class UnansweredSyns {
 
   // A client that has heard the server after all ignores it.
   void refuse(const Hold& hold) {
-    if (is_waiting(hold))
-      return node_.notifier.refuse(hold.flow, hold.attempt_isn, Counter::kRefusedUnanswered);
-    if (node_.peers.alive(hold.via) && node_.peers.has_quorum())
-      node_.transport.send(hold.via, msg::NoWayBack{hold.flow, hold.attempt_isn, /*is_connecting=*/true});
+    if (is_answered(hold)) {
+      if (!node_.peers.alive(hold.via) || !node_.peers.has_quorum()) return;
+      std::array<uint8_t, kMaxHeaderBytes> buffer;
+      const Segment reset{.ack = hold.attempt_isn + 1, .flags = tcp::kRst | tcp::kAck};
+      node_.transport.send(
+          hold.via, msg::ForPlayer{hold.flow, build_tcp(buffer, hold.flow, Direction::kToClient, reset)});
+    }
+    node_.notifier.refuse(hold.flow, hold.attempt_isn, Counter::kRefusedUnanswered);
   }
 
   Node& node_;
