@@ -4,7 +4,7 @@
 
 **Cause.** A forwarder that was behind deferred the flood's SYNs. The others had time, so they started rounds for theirs, and the slow one had to vote on each.
 
-**Fix.** A report says whether most of its site's forwarders are flooded and short of time, and views pass that on. Every ingress then defers a flood's first SYNs at once.
+**Fix.** A monitor tells the others if most of its site's forwarders are flooded and short of time, and they pass that on. Every ingress then defers a flood's first SYNs at once.
 
 | In the test's rig | Refused | UDP flows not opened | Refused after a site's loss |
 |---|--:|--:|--:|
@@ -18,7 +18,7 @@ The last was not kept. After a failure a SYN may be its client's second, and a t
 
 **A regression,** found by a model-labelled tester. At first the slow site did not have to be flooded itself. One with no players then made a third of the others' send a second SYN.
 
-**Cost.** A byte in `Beat`, in `Report` and in `View`. A sudden rush of real players looks like a flood at first. Beside a forwarder with 30% of a core, a rush of 12,000 a second drew 16 second SYNs in place of none.
+**Cost.** A sudden rush of real players looks like a flood at first. Beside a forwarder with 30% of a core, a rush of 12,000 a second drew 16 second SYNs in place of none.
 One of 24,000 a second drew 10,630 in place of 6,376, and had 13,821 refused in place of 14,208. These figures are from a trial build that always deferred.
 
 **Tests.** `StarvedFlood.GetsNoPlayerRefused` and `StarvedFlood.KeepsNoUdpFlowFromOpening`, which were expected failures.

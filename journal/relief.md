@@ -21,7 +21,7 @@ The second run also had [the mended throttle](starved-soak.md#the-resets-traced)
 **Two regressions,** found by a model-labelled tester. With tables 53% full the sibling overflowed, and about 400 players were refused. With one of three sites dark, nobody got in while the seats moved.
 Seats now move only if the siblings would be at most three quarters full, and the other sites are a quorum.
 
-**Cost.** A byte more in `Beat` and in each exception, and one in `Report`. Relief moves a site's seats twice, and rehashes its players twice.
+**Cost.** Two small messages, which are sent only in a shortage. They were at first new fields of released messages, which broke the upgrade from 0.5.0, as a model-labelled developer and a tester both found. Relief moves a site's seats twice, and rehashes its players twice.
 
 **Left.** The first 1.2 s, a shortage that many share, and a site's only forwarder, which sends its players away but keeps its seats and stays its hosts' monitor. Single stalls of up to 600 ms relieve nobody, on purpose.
 

@@ -47,6 +47,14 @@ The fault was the drill's, whose turns could pass in the wait for a core. It now
 **The agents' memory** rises in steps of up to 3 MB, which fit the queues of a starved node, and creeps as tables of a fixed size are first touched. We took no profile of the heap.
 A faster drill gave each agent about 140,000 connections, 70 crashes of forwarders and 55 of etcd's leader in 280 s, which is more than the whole soak does. Over the second half of it they grew by 0.3 to 0.4 MB.
 
+## The whole run again
+
+It ran on three cores, with the first form of relief. Of 489,568 connections none hung or reached a second server, and no hold or vote was left. 719 resets, 2,190 answers and 13,842 deliveries were late, and 7 players were refused in a calm.
+The four agents that never restarted had 36 to 38 MiB after 9 minutes, 38 to 40 after 18, and 40 to 42 after 30. So their memory is not shown to be flat.
+
+**217 live players were still reset,** in one burst, 6.6 s after their agent began to get 0.3 ms in every 700. That agent did deliver some packets 3 s before, so it was not wholly without turns.
+Our guess is that one step of its loop took all of its 2 ms between two heartbeats. That is not traced.
+
 A starved node is now [relieved of its duties](relief.md).
 
 **Tests.** `Relay.AnswersOnlyForTheKernelThatItIsToldOf`. The throttle has none of its own.

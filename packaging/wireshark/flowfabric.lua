@@ -45,10 +45,10 @@ local MESSAGES = {
   { "Returned", "received:ballot host hint:Votes packet:packet name:DatagramName id" },
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
-  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims services lacks_copies strain flooded" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting links:LinkLosses tenures sought speaks_for_all claims staffed services:ServiceVersions roll:RollCall whole strained swamped" },
+  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims services lacks_copies" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting links:LinkLosses tenures sought speaks_for_all claims staffed services:ServiceVersions roll:RollCall whole" },
   { "Echo", "sent" },
-  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census links_are_lossy hard_to_reach services:ServiceVersions roll:RollCall swamped" },
+  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census links_are_lossy hard_to_reach services:ServiceVersions roll:RollCall" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy line" },
@@ -111,6 +111,8 @@ local MESSAGES = {
   { "Crowded", "flow:flow" },
   { "Forget", "flow:flow host floor:ballot spread" },
   { "LastClaim", "written read_to" },
+  { "Strained", "clock:ballot strain flooded" },
+  { "SiteStrained", "swamped" },
 }
 local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.
@@ -121,7 +123,7 @@ local STRUCTS = {
   Copy = "id shard epoch first last",
   Cover = "held_at hosts:number* doubted_s",
   DatagramName = "id at_ms",
-  Exception = "node contact closed deaf weightless retired echoes relieved",
+  Exception = "node contact closed deaf weightless retired echoes",
   Isns = "known client server",
   LinkLosses = "has_doubts to_sites:number*",
   Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished any_isn earlier_isns:number* superseded in_use",

@@ -17,16 +17,16 @@ namespace ff::msg {
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
-            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
-            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
-            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
-            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
-            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
-            ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
-            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, Crowded, Forget, LastClaim>;
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
+                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
+                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
+                    Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield, Yielded, Told, Proven, IsProven,
+                    GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed, Way, Lost,
+                    Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold, Settle, Settled, Reused,
+                    HalfOpen, Outdated, Present, Resent, Crowded, Forget, LastClaim, Strained, SiteStrained>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
 constexpr uint8_t kKindsKnownToAll = 90;
@@ -45,8 +45,8 @@ using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fr
                          Moved, Owed, Outdated, Returned, Verified, Confirmed, NoPlace, Admitted, Passed,
                          PortsUsed, PortsHeard, NoWayBack, Proven, IsProven, Resent, NamedData, ForPlayer,
                          ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused>;
-using OnLiveness =
-    mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way, LastClaim>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals,
+                           Way, LastClaim, Strained, SiteStrained>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;

@@ -35,8 +35,8 @@ class Load {
   }
 
   // Most forwarders of some site are flooded and short of time, and every round is more work for them.
-  void note_swamped_site(bool is_so) { has_swamped_site_ = is_so; }
-  bool has_swamped_site() const { return has_swamped_site_; }
+  void note_swamped_site() { swamped_until_ = clocks_.awake() + kSlowFor; }
+  bool has_swamped_site() const { return clocks_.awake() < swamped_until_; }
 
   void note_lookups(size_t open) { open_lookups_ = open; }
   size_t open_lookups() const { return open_lookups_; }
@@ -96,13 +96,13 @@ class Load {
   Time packets_behind_until_{};  // These times are on the awake clock.
   Time packets_late_until_{};
   Time slow_until_{};
+  Time swamped_until_{};
   Time answered_at_{};
   Duration answers_late_{};
   Duration inbox_wait_{};
   size_t open_lookups_ = 0;
   bool packets_far_behind_ = false;
   bool inbox_behind_ = false;
-  bool has_swamped_site_ = false;
   Periodic starved_repairs_{1s};
   TokenBucket resends_{5'000, 2'000};
 };

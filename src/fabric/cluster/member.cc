@@ -35,7 +35,6 @@ void Member::on_view(Peer& from, const msg::View& view) {
   touched_ = std::max(touched_, from_wire(view.touched));
   source_ = from.info.id;
   view_at_ = now;
-  node_.load.note_swamped_site(view.swamped);
   node_.services.hear(view.services.ready, view.services.newest);
   if (list != nullptr) return node_.peers.apply(view, *list);
   node_.peers.apply(view, without_verdicts(node_.peers.exceptions()), /*is_whole=*/false);
@@ -75,7 +74,7 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   beat.clock = node_.clocks.ballot();
   if (beat.sent == 0) beat.sent = to_wire(node_.now());
   beat.host = host_;
-  beat.strain = strain_.measure(node_);
+  strained_ = {beat.clock, strain_.measure(node_), is_flooded_};
   if (!host_) search_dark_sites(node_);
   beat.services = node_.services.ready();
   beat.hearing = hearing_of(node_.self.site);
@@ -87,6 +86,7 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
     beat.hearing = hearing_of(monitor.info.site);
     beat.sent = sent_afar && monitor.info.site != node_.self.site ? to_wire(*sent_afar) : sent;
     node_.transport.send(monitor, beat);
+    tell_of_strain(monitor);
   };
   const Membership* membership = node_.peers.membership();
   if (membership == nullptr) {
@@ -113,6 +113,10 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
     beat.reply = monitor->info.site != node_.self.site && node_.peers.hears_directly(*monitor);
     send_to(*monitor);
   }
+}
+
+void Member::tell_of_strain(Peer& monitor) {
+  if (strained_.strain != msg::Strain::kNone) node_.transport.send(monitor, strained_);
 }
 
 // What came before a pause is still in the socket.
@@ -142,7 +146,9 @@ void Member::reply_to_others(const Chosen& chosen, msg::Beat beat) {
   for (const auto& [id, answered] : monitors_) {
     if (node_.clocks.awake() - answered >= kAnswersWithin || std::ranges::count(chosen, id) > 0) continue;
     Peer* monitor = node_.peers.find(id);
-    if (monitor != nullptr && monitor->info.site == node_.self.site) node_.transport.send(*monitor, beat);
+    if (monitor == nullptr || monitor->info.site != node_.self.site) continue;
+    node_.transport.send(*monitor, beat);
+    tell_of_strain(*monitor);
   }
 }
 

@@ -26,6 +26,7 @@ class Member {
   // This forwarder is relieved, and a sibling that is not sends it views.
   bool is_spared_as_monitor() const;
 
+  void set_flooded(bool is_so) { is_flooded_ = is_so; }
   bool beat_due();
   // Fills in the beat's membership and the times that it lacks, and sends it.
   // The monitors of other sites get `sent_afar` for its time, if there is one.
@@ -48,6 +49,7 @@ class Member {
   bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
   void choose_unlisted(Chosen& chosen) const;
+  void tell_of_strain(Peer& monitor);
   void reply_to_others(const Chosen& chosen, msg::Beat beat);
 
   Node& node_;
@@ -55,6 +57,8 @@ class Member {
   Periodic timer_{kBeat};
   uint32_t beats_ = 0;
   StrainGauge strain_;
+  msg::Strained strained_{};
+  bool is_flooded_ = false;
   // When each monitor last answered, and each forwarder was first tried. These times are on the awake clock.
   std::map<NodeId, Time> monitors_;
   std::map<NodeId, Time> tried_;

@@ -55,9 +55,8 @@ enum class Hearing : uint8_t {
   kNothing,
   kCutOff,  // Nothing, and its own site's monitors have lost the other sites too.
 };
-constexpr uint64_t kTakesNoPlayers = 1;                  // A forwarder drains, or has a fault.
-constexpr uint64_t kRouteInDoubt = 2;                    // It does not know that a router has its route.
-enum class Strain : uint8_t { kNone, kBusy, kStarved };  // See fabric/cluster/strain.h.
+constexpr uint64_t kTakesNoPlayers = 1;  // A forwarder drains, or has a fault.
+constexpr uint64_t kRouteInDoubt = 2;    // It does not know that a router has its route.
 struct Beat {
   Ballot clock;
   uint64_t sent;
@@ -74,8 +73,17 @@ struct Beat {
   EtcdRevision claims;    // How far a forwarder has read them.
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
+};
+enum class Strain : uint8_t { kNone, kBusy, kStarved };  // See fabric/cluster/strain.h.
+struct Strained {  // It follows each Beat of a node that is short of time.
+  Ballot clock;
   Strain strain;
   bool flooded;  // A forwarder defers first packets, or many go unconfirmed.
+};
+// From a monitor to other sites' monitors: some forwarder of its site is short of time. They pass it on to
+// their own forwarders if it says `swamped`.
+struct SiteStrained {
+  bool swamped;  // Most of them are, and are flooded too.
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
   EtcdRevision ready;     // Every living node is ready for this one.
@@ -87,9 +95,8 @@ struct Exception {  // A node that is not simply alive and open.
   uint64_t closed;
   bool deaf;  // It speaks, and says that it hears nothing.
   bool weightless;
-  bool retired;   // It stays dead, though later lists may leave it out.
-  bool echoes;    // Its kernel answers a monitor, which may never have heard its agent.
-  bool relieved;  // It is starved, and its peers have time for its duties.
+  bool retired;  // It stays dead, though later lists may leave it out.
+  bool echoes;   // Its kernel answers a monitor, which may never have heard its agent.
 
   bool operator==(const Exception&) const = default;
 };
@@ -141,8 +148,6 @@ struct Report {  // From monitor to monitor.
   ServiceVersions services;
   RollCall roll;
   Revision whole;  // Every holder of its seats has said that it is settled so far, and lacks no copies.
-  bool strained;   // Some forwarder of its site is short of time.
-  bool swamped;    // Most of them are, and are flooded too.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -181,7 +186,6 @@ struct View {  // From a monitor to the nodes that beat to it.
   uint16_t hard_to_reach;  // A bit for each site of which that is true of the links that lead in.
   ServiceVersions services;
   RollCall roll;
-  bool swamped;  // Some site is, as its reports say.
 };
 
 // How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.

@@ -211,6 +211,7 @@ Time Monitor::tick() {
   if (due || report_changed) sender_.send(to_monitors_);
   if ((due || view_changed) && warm()) send_views();
   if (due && warm()) call_orphans();
+  if (due) tell_of_strain();
   if (due) watched_.ask_kernels(view_);
   return check_.next();
 }
@@ -338,9 +339,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   if (report.speaks_for_all) report.voting = watched_.seating_revision();
   report.claims = node_.peers.membership()->claims.read_to();
   report.services = {node_.services.ready(), node_.settings.service_change.version};
-  const bool others_are_strained = node_.settings.any_site([&](SiteId site) {
-    return site != self && std::ranges::any_of(reports[site], &msg::Report::strained);
-  });
+  const bool others_are_strained = node_.clocks.awake() - strained_elsewhere_at_ < kDeadAfter;
   watched_.list_in(report, own_contact_, reports[self], others_are_strained);
   list_retired(reports, report);
   return report;
@@ -405,6 +404,24 @@ void Monitor::name_relays() {
     if (!hops.has(colleague.site) || !colleague.is_fresh(node_.clocks)) continue;
     if (const Peer* peer = node_.peers.find(id)) view_.relays.push_back(peer->info);
   }
+}
+
+void Monitor::on_site_strained(const msg::SiteStrained& strained) {
+  strained_elsewhere_at_ = node_.clocks.awake();
+  if (strained.swamped) swamped_at_ = node_.clocks.awake();
+}
+
+void Monitor::tell_of_strain() {
+  const StrainTally own = watched_.tally_strain(/*of_hosts=*/false);
+  const bool swamped = 2 * own.swamped > own.all;
+  if (swamped) swamped_at_ = node_.clocks.awake();
+  for (const auto& [id, colleague] : colleagues_) {
+    if (own.strained > 0 && colleague.site != node_.self.site)
+      node_.transport.send(id, msg::SiteStrained{swamped});
+  }
+  if (node_.clocks.awake() - swamped_at_ >= kSuspectAfter) return;
+  for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders)
+    node_.transport.send(forwarder.node.id, msg::SiteStrained{true});
 }
 
 // Silent nodes get views too: an agent that restarts finds its monitors by them.

@@ -18,6 +18,10 @@ class Monitor {
   // `serves`: the beat makes or keeps this forwarder a monitor.
   void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
+  void on_strained(const Peer& from, const msg::Strained& strained) {
+    watched_.watch(from.info).strained = strained;
+  }
+  void on_site_strained(const msg::SiteStrained& strained);
   void on_echo(Peer& from, const msg::Echo& echo);
   void on_kernel_echo(const KernelEcho& echo) { watched_.on_kernel_echo(echo); }
   void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
@@ -66,6 +70,7 @@ class Monitor {
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
   void send_views();
+  void tell_of_strain();
   void call_orphans();
   bool warm() const;
 
@@ -74,6 +79,8 @@ class Monitor {
   Periodic send_{kBeat};
   Time last_beat_at_{};  // On the awake clock, like every time that does not say otherwise.
   Time started_at_{};
+  Time strained_elsewhere_at_{};
+  Time swamped_at_{};                // Any site.
   std::optional<Time> reads_until_;  // On the real clock.
   Revision followed_ = Revision::kNone;
   msg::Census census_{};

@@ -178,7 +178,6 @@ class Tally {
     site_ = site_of_(*node);
     const bool has_monitors = site_ && !reports_[*site_].empty();
     bool is_retired = false;
-    bool is_relieved = false;
     for (List& list : lists_) {
       if (list.rest.empty() || list.rest.front().node != *node) {
         if (registered_at(*node) <= list.covers) passed_over_by_.add(list.site);
@@ -188,7 +187,6 @@ class Tally {
       list.rest = list.rest.subspan(1);
       // Only the host's own site is believed, since that is final and another may follow a restored etcd.
       is_retired |= said.retired && (!site_ || list.site == *site_);
-      is_relieved |= said.relieved && (!has_monitors || list.site == *site_);
       // Another site that only believes a host to hear must not overrule the host's own.
       if (said.deaf && has_monitors && list.site != *site_) continue;
       if (said.contact < best.contact) best = said;
@@ -198,7 +196,6 @@ class Tally {
       best.echoes |= said.echoes;
     }
     best.retired = is_retired;
-    best.relieved = is_relieved;
     return best;
   }
   // Of that node, if it is known.
@@ -245,7 +242,6 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
     // Two sites that hear each other reset nobody, so they need whatever way their reports have taken.
     if (!heard[site].empty() && judged.hears_us && judged.next_hop == site && !reaches(all, self, site))
       judged.next_hop = first_hop(settings, self, site, all, links, arrives).value_or(site);
-    view.swamped |= std::ranges::any_of(heard[site], &msg::Report::swamped);
     view.round_trips_us.push_back(links.round_trips_us[site]);
   }
   view.links_are_lossy = has_only_lossy_links(settings, self, Side::kOutward, all);

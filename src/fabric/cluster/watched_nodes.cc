@@ -140,15 +140,16 @@ StrainTally WatchedNodes::tally_strain(bool of_hosts) const {
     const msg::Beat& beat = watched.beat;
     if (watched.site != node_.self.site || beat.host != of_hosts || !watched.listened.heard_at) continue;
     if (!of_hosts && (beat.closed & msg::kTakesNoPlayers) != 0) continue;
-    if (watched.contact(node_.clocks) != Contact::kDead) tally.add(beat.strain, beat.flooded);
+    if (watched.contact(node_.clocks) != Contact::kDead)
+      tally.add(watched.strain(), watched.strained.flooded);
   }
   return tally;
 }
 
-bool WatchedNodes::relieves(NodeId id, const msg::Beat& beat, const StrainTally& forwarders,
+bool WatchedNodes::relieves(NodeId id, const WatchedNode& watched, const StrainTally& forwarders,
                             const StrainTally& hosts) const {
-  return beat.strain == msg::Strain::kStarved &&
-         (beat.host ? hosts : forwarders).can_spare_the_starved(node_.peers.is_relieved(id));
+  return watched.strain() == msg::Strain::kStarved &&
+         (watched.beat.host ? hosts : forwarders).can_spare_the_starved(node_.peers.is_relieved(id));
 }
 
 void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings siblings,
@@ -156,8 +157,6 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
   StrainTally forwarders = tally_strain(/*of_hosts=*/false);
   forwarders.outsiders_are_strained = other_sites_are_strained;
   const StrainTally hosts = tally_strain(/*of_hosts=*/true);
-  report.strained = forwarders.strained > 0;
-  report.swamped = 2 * forwarders.swamped > forwarders.all;
   uint32_t tenures = 0;
   bool lags = false;
   for (const auto& [id, watched] : watched_) {
@@ -169,14 +168,14 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
     const bool lives = contact == Contact::kDirect;
     const msg::Beat& beat = watched.beat;
     const bool deaf = is_deaf(watched, lives);
-    const bool relieved = relieves(id, beat, forwarders, hosts);
+    const bool relieved = relieves(id, watched, forwarders, hosts);
     const bool echoes = !lives && contact != Contact::kDead &&
                         watched.stall.goes_on(watched.listened.silent_since(), node_.clocks);
     if (!lives || deaf || relieved || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
       report.exceptions.push_back(
-          lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless, false, false, relieved}
-                : msg::Exception{
-                      .node = id, .contact = contact, .deaf = deaf, .echoes = echoes, .relieved = relieved});
+          lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless, false, false}
+                : msg::Exception{.node = id, .contact = contact, .deaf = deaf, .echoes = echoes});
+    if (relieved) mark_relieved(report.exceptions.back(), beat.host);
     if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
     if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
     if (lives && !beat.host) {

@@ -18,7 +18,11 @@ struct WatchedNode {
   Speaker speaker;
   bool has_heard_us = false;
   Stall stall;
+  msg::Strained strained{};
 
+  msg::Strain strain() const {
+    return strained.clock + kSuspectAfter >= beat.clock ? strained.strain : msg::Strain::kNone;
+  }
   Contact contact(const Clocks& clocks) const;
   Contact at_worst(const Clocks& clocks) const;
 };
@@ -46,6 +50,7 @@ class WatchedNodes {
   void ask_orphans_kernel(const Peer& host);
   void on_kernel_echo(const KernelEcho& echo);
 
+  StrainTally tally_strain(bool of_hosts) const;
   bool all_seats_vote() const;
   Revision seating_revision() const { return seating_->revision; }
   Revision whole_up_to(Revision followed) const;
@@ -58,8 +63,7 @@ class WatchedNodes {
  private:
   bool is_deaf(const WatchedNode& watched, bool lives) const;
   Contact judge(NodeId id, const WatchedNode& watched, Siblings siblings) const;
-  StrainTally tally_strain(bool of_hosts) const;
-  bool relieves(NodeId id, const msg::Beat& beat, const StrainTally& forwarders,
+  bool relieves(NodeId id, const WatchedNode& watched, const StrainTally& forwarders,
                 const StrainTally& hosts) const;
   void adopt_orphan(const KernelEcho& echo);
 

@@ -42,13 +42,12 @@ struct Peer {
   bool replaced = false;    // A forwarder that is still seated, but whose number another process has taken.
   bool is_host = false;     // As the membership says.
   bool departed = false;    // A host that is retired, though our membership does not say so yet.
-  bool excepted = false;    // The view lists it, with the next six.
+  bool excepted = false;    // The view lists it, with the next five.
   Contact contact = Contact::kDirect;
   uint64_t closed = 0;
   bool deaf = false;
   bool weightless = false;
   bool echoes = false;
-  bool relieved = false;
   Health verdict = Health::kAlive;   // By its own listing, or else its site's.
   Health reviewed = Health::kAlive;  // What health() was at the last review.
   bool fell_with_site = false;       // A quorum has watched it since, and nobody has heard it.
@@ -83,7 +82,9 @@ struct Peer {
   // A forwarder's. It may be about to exit, and would be missed only 200 ms later.
   bool draining() const { return excepted && (closed & msg::kTakesNoPlayers) != 0; }
 
-  bool is_relieved() const { return excepted && relieved; }
+  bool is_relieved() const {
+    return excepted && (is_host ? echoes && contact == Contact::kDirect : weightless);
+  }
 
   // All but what the membership says.
   void serialize(Archive& archive);
