@@ -98,7 +98,7 @@ local MESSAGES = {
   { "GetPass", "has_kernel" },
   { "Pass", "pass is_fit answers_tunnel" },
   { "Reply", "pass packet:packet" },
-  { "GetNetworks", "with_udp" },
+  { "GetNetworks", "is_new" },
   { "Networks", "at bits:bytes" },
   { "LastHold", "hold is_doubted" },
   { "Settle", "id flow:flow host" },
