@@ -17,5 +17,7 @@ inline constexpr std::string_view kSecondTryInALag =
 
 inline constexpr std::string_view kVotesLost =
     "KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines";
+constexpr std::string_view kAdmittedWithoutExit =
+    "KnownIssueHangs.AHostWhoseExitsAreAcrossAnEvenSplitResetsItsTcpClients";
 
 }  // namespace ff::lab::known_issue

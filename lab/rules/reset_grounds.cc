@@ -114,7 +114,7 @@ bool was_unheard(const Journey& journey, OutageRule rule, Time reset_at) {
 }  // namespace
 
 Spans own_outages(const Journey& journey) {
-  Spans found;
+  Spans found = journey.without_exit;
   for (const Stay& stay : journey.stays) {
     if (stay.is_copy) continue;
     for (const Span& outage : journey.without_path[stay.site]) {
@@ -125,13 +125,14 @@ Spans own_outages(const Journey& journey) {
 }
 
 std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  const auto is_then = [&](const Span& outage) { return allows(outage, reset_at); };
+  if (std::ranges::any_of(long_ones(journey.is_udp ? journey.without_exit : own_outages(journey), rule),
+                          is_then))
+    return Ground::kPathOut;
   // A UDP flow that is only cut off must wait, and go on.
   if (journey.is_udp) {
     if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
     return was_unheard(journey, rule, reset_at) ? std::optional(Ground::kUnheard) : std::nullopt;
-  }
-  for (const Span& outage : long_ones(own_outages(journey), rule)) {
-    if (allows(outage, reset_at)) return Ground::kPathOut;
   }
   if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
   return met_long_cut(journey, rule, reset_at) ? std::optional(Ground::kMetLongCut) : std::nullopt;

@@ -12,7 +12,7 @@
 namespace ff::lab {
 
 enum class Ground : uint8_t {
-  kPathOut,   // TCP: wherever the router took it, it had no way to its server for a second on end.
+  kPathOut,   // Wherever the router took it, it had no way for a second on end. For UDP, no way back.
   kHostLost,  // It came to a site in such an outage, which most sites shared.
   // The rest break the promise. The fabric cannot tell them from a connection that it must reset within 2 s.
   kMetLongCut,  // TCP: it was at one site early and late in such an outage. That site cannot see the rest.
@@ -51,6 +51,7 @@ struct Journey {
   Duration longest_trip{};  // One way between two sites.
   bool is_udp = false;
   std::vector<SiteSet> rolls{};  // The sites whose majority may judge a host. With none, all sites.
+  Spans without_exit{};          // Its host's replies had no way out, wherever the client was.
 };
 
 struct OutageRule {
@@ -61,7 +62,7 @@ struct OutageRule {
 
 std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at);
 
-// When the site that had the client had no way to its server.
+// When the site that had the client had no way to its server, or the replies had none back.
 Spans own_outages(const Journey& journey);
 
 }  // namespace ff::lab

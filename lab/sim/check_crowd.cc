@@ -54,8 +54,9 @@ Time owed_after_stalls(const Outages& outages, const Connection& connection) {
   return owed;
 }
 
-void check_calm(const Connection& connection, const Incident& incident) {
+void check_calm(const Outages& outages, const Connection& connection, const Incident& incident) {
   if (!connection.ended || connection.end != End::kRefused) return;
+  if (outages.some_host_lacked_exits({connection.first_sent - kDeadline, *connection.ended})) return;
   if (*connection.ended < incident.began || connection.first_sent > incident.over + kCalmAfter) {
     const bool is_known = incident.has_lost_votes && *connection.ended >= incident.began;
     throw Violation(
@@ -73,7 +74,7 @@ void check_crowd(World& world, const Incident& incident, Time until) {
     Time owed = owed_after_stalls(world.outages, connection);
     if (!world.plan.has_one_fault()) owed = std::max(owed, incident.at);
     world.findings.check([&] { check_answer(world, connection, incident, owed); });
-    world.findings.check([&] { check_calm(connection, incident); });
+    world.findings.check([&] { check_calm(world.outages, connection, incident); });
     if (!connection.established) continue;
     world.findings.check([&] { check_delay(world, connection); });
     world.findings.check([&] { check_reset(connection, incident, world.now()); });

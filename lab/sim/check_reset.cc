@@ -15,7 +15,8 @@ Journey journey_of(const Plan& plan, const Outages& outages, const Connection& c
   Journey journey{.without_path = outages.without_path(connection.server->host),
                   .longest_trip = plan.longest_delay(),
                   .is_udp = !connection.flow.is_tcp(),
-                  .rolls = outages.rolls()};
+                  .rolls = outages.rolls(),
+                  .without_exit = outages.without_exit(connection.server->host)};
   std::vector<Arrival> arrivals = connection.arrivals;
   // A packet that is still on its way to the site that the client has left does not take it back there.
   Time next_at = Time::max();

@@ -24,12 +24,16 @@ Duration stranded_for(const Connection& connection, const Incident& incident) {
   return *incident.route_moves_at - incident.at;
 }
 
-// Nothing moves during a stall, so its length is allowed on top.
-void check_delay(const Plan& plan, const Connection& connection, const Incident& incident) {
+// Nothing moves during a stall, or while the host has no exit, so that time is allowed on top.
+void check_delay(const World& world, const Connection& connection, const Incident& incident) {
   if (!connection.established || lost_its_server(connection)) return;
+  const Plan& plan = world.plan;
+  const Span life{connection.first_sent, connection.ended.value_or(world.now())};
+  const Duration stall =
+      std::max(incident.stall, world.outages.time_without_exit(connection.server->host, life));
   for (const Stream& stream : connection.streams) {
     const Duration added = stream.worst_delay - path_delay(plan, connection, connection.server->site);
-    if (added > kAddedDelay + incident.stall + stranded_for(connection, incident)) {
+    if (added > kAddedDelay + stall + stranded_for(connection, incident)) {
       throw Violation(Breach::kLateDelivery,
                       fmt::format("{} was {} ms late", connection.name(), added / 1ms));
     }
@@ -43,6 +47,16 @@ void check_reset_in_time(const Connection& connection, const Incident& incident,
     throw Violation(Breach::kLateReset, fmt::format("{} outlived {} by {} ms", connection.name(),
                                                     connection.server->name, wait / 1ms));
   }
+}
+
+// The last of its host's exit sites has died.
+void check_reset_without_exit(const World& world, const Connection& connection) {
+  if (!connection.established || connection.server == nullptr || lost_its_server(connection)) return;
+  const Span life{*connection.established, connection.ended.value_or(world.now())};
+  const Duration wait = world.outages.time_without_exit(connection.server->host, life);
+  if (wait > kResetDeadline)
+    throw Violation(Breach::kLateReset,
+                    fmt::format("{} outlived its exits by {} ms", connection.name(), wait / 1ms));
 }
 
 // A stall can swallow one more SYN than a loss can, whatever the fabric does.
@@ -59,14 +73,16 @@ Time answer_owed_from(const Connection& connection, const Incident& incident) {
   return connection.first_sent + (stalled ? kSynGap : Duration{});
 }
 
-void check_calm(const Connection& connection, const Incident& incident, Time now,
+void check_calm(const World& world, const Connection& connection, const Incident& incident,
                 absl::flat_hash_set<Flow>& stuck) {
+  const Time now = world.now();
   const bool loss = incident.stall + incident.cut == Duration{};
   const Time over = std::max(incident.at + incident.stall + incident.cut, incident.lag_until);
   const bool calm = connection.ended.value_or(now) < std::min(incident.at, incident.lag_from) ||
                     connection.first_sent > over + kAftermath;
   const bool refused = connection.ended && connection.end == End::kRefused;
-  if (refused && calm && !stuck.contains(connection.flow)) {
+  if (refused && calm && !stuck.contains(connection.flow) &&
+      !world.outages.some_host_lacked_exits({connection.first_sent - kAftermath, *connection.ended})) {
     throw Violation(Breach::kCalmRefusal, fmt::format("{} was refused in a calm", connection.name()));
   }
   if (lost_its_server(connection) || (loss && !calm && !connection.established))
@@ -84,19 +100,20 @@ void check_timing(World& world, const Incident& incident, Time until) {
     if (connection.server == nullptr || !half_open.contains(connection.flow)) {
       world.findings.check(
           [&] { check_answer(world, connection, incident, answer_owed_from(connection, incident)); });
-      world.findings.check([&] { check_calm(connection, incident, world.now(), stuck); });
+      world.findings.check([&] { check_calm(world, connection, incident, stuck); });
     }
     if (connection.established) half_open.erase(connection.flow);
     if (world.plan.kind == Kind::kCut) {
       if (connection.reset_by_fabric && connection.flow.is_tcp()) half_open.insert(connection.flow);
       world.findings.check([&] {
         const bool whole = check_split(world.plan, connection, incident, world.now());
-        if (whole && world.plan.traffic.retransmit) check_delay(world.plan, connection, incident);
+        if (whole && world.plan.traffic.retransmit) check_delay(world, connection, incident);
       });
       continue;
     }
-    world.findings.check([&] { check_delay(world.plan, connection, incident); });
+    world.findings.check([&] { check_delay(world, connection, incident); });
     world.findings.check([&] { check_reset_in_time(connection, incident, world.now()); });
+    world.findings.check([&] { check_reset_without_exit(world, connection); });
   }
 }
 

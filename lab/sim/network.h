@@ -35,6 +35,9 @@ class Network {
   void degrade_path(const NodeInfo& from, const NodeInfo& to, Duration duration, double loss);
 
   Link& link(SiteId from, SiteId to) { return links_[from][to]; }
+  Duration lag(SiteId from, SiteId to, Channel channel) const {
+    return from == to ? Duration{} : links_[from][to].lag[static_cast<size_t>(channel)];
+  }
   // Whether the direct link works both ways.
   bool joined(SiteId a, SiteId b) const { return links_[a][b].cuts == 0 && links_[b][a].cuts == 0; }
   void set_weather(const Weather& weather) { weather_ = weather; }

@@ -37,6 +37,7 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
     Reach& reach = hosts_[index];
     reach.without_path.resize(staffed.size());
     follow_stall(host, reach);
+    follow_exits(host, staffed, reach);
     bool out = !staffed[host.site];
     for (SiteId from = 0; from < staffed.size(); ++from) {
       if (host.running && has_way(from, host.site, staffed)) continue;
@@ -47,6 +48,33 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
 
     if (out || majority_is_silent) extend(reach.out_of_touch);
   }
+}
+
+void Outages::follow_exits(const HostState& host, const std::vector<bool>& staffed, Reach& reach) const {
+  if (host.exit_sites.empty()) return;
+  const Time now = timeline_.now();
+  bool has_exit = false;
+  for (SiteId site = 0; site < staffed.size(); ++site) {
+    const Duration lag = network_.lag(host.site, site, Channel::kTunnel);
+    if (lag > std::exchange(reach.lags[site], lag)) reach.replies_held_up[site] = {now, now + lag};
+    has_exit |= host.exit_sites.has(site) && staffed[site] && has_way(site, host.site, staffed) &&
+                (lag == Duration{} || now >= reach.replies_held_up[site].to);
+  }
+  if (!has_exit) extend(reach.without_exit);
+}
+
+Duration Outages::time_without_exit(size_t host, Span span) const {
+  Duration total{};
+  for (const Span& one : without_exit(host))
+    total += std::max(std::min(one.to, span.to) - std::max(one.from, span.from), Duration{});
+  return total;
+}
+
+bool Outages::some_host_lacked_exits(Span span) const {
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    if (time_without_exit(host, span) > Duration{}) return true;
+  }
+  return false;
 }
 
 void Outages::follow_stall(const HostState& host, Reach& reach) const {

@@ -19,6 +19,7 @@ class Outages {
     SiteId site = 0;
     bool running = false;
     bool kernel_answers = false;
+    SiteSet exit_sites{};  // Empty if its replies go straight to the players.
   };
 
   Outages(const Timeline& timeline, const Network& network) : timeline_(timeline), network_(network) {}
@@ -31,6 +32,11 @@ class Outages {
   std::vector<SiteSet> rolls() const;
   // For each site, when it could reach the host's agent neither directly nor through a third site.
   const std::vector<Spans>& without_path(size_t host) const { return hosts_.at(host).without_path; }
+  // When it had exit sites, and no such way to any that was staffed.
+  const Spans& without_exit(size_t host) const { return hosts_.at(host).without_exit; }
+  // For how much of `span` that was so.
+  Duration time_without_exit(size_t host, Span span) const;
+  bool some_host_lacked_exits(Span span) const;
   // For how much of the last `window` the host was out of some site's reach, or had too few sites left to be
   // sure that no majority is retiring it.
   Duration out_of_touch(size_t host, Duration window) const {
@@ -54,7 +60,9 @@ class Outages {
  private:
   struct Reach {
     std::vector<Spans> without_path;
-
+    Spans without_exit;
+    std::array<Span, kMaxSites> replies_held_up{};  // On the way to each site, since its lag last rose.
+    std::array<Duration, kMaxSites> lags{};
     Spans out_of_touch;
     std::optional<Span> stall;  // The last.
     bool began_with_kernel = false;
@@ -62,6 +70,7 @@ class Outages {
   };
 
   void follow_stall(const HostState& host, Reach& reach) const;
+  void follow_exits(const HostState& host, const std::vector<bool>& staffed, Reach& reach) const;
   bool has_way(SiteId from, SiteId to, const std::vector<bool>& staffed) const;
   void extend(Spans& spans) const;
   Duration recent(const Spans& spans, Duration window) const;

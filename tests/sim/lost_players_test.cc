@@ -102,6 +102,23 @@ TEST(KnownIssueNoEtcd, ADeadHostsSilentClientsAreResetThoughEveryForwarderHasRes
   expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });
 }
 
+TEST(KnownIssueHangs, AHostWhoseExitsAreAcrossAnEvenSplitResetsItsTcpClients) {
+  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed);
+  plan.settings.exit_sites = SiteSet::only(3);
+  Steered stage(plan);
+  stage.place_in(0);
+  stage.stay_at(0, {});
+  stage.players.connect_newcomers(24);
+  stage.run_for(3s);
+  for (const SiteId near : {0, 1}) {
+    for (const SiteId far : {2, 3})
+      stage.world.network.link(near, far).cuts = stage.world.network.link(far, near).cuts = 1;
+  }
+  stage.run_for(3s);
+  const ptrdiff_t hanging = unanswered(stage);
+  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
+}
+
 TEST(KnownIssueHangs, NoTcpClientHangsAmongManyOneWayCuts) {
   const std::vector<std::vector<SiteId>> unheard_at{{1, 3, 4, 5}, {2, 3, 4}, {1},
                                                     {0, 4},       {1, 3},    {0, 2, 3, 4}};
