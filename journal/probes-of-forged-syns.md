@@ -13,6 +13,9 @@ We did not use `Finished` for this, since a client whose ACKs were all lost beli
 In a flood, a silent client may go unprobed if its handshake took over 4 s and the homes have not yet heard of its end. It is reset at its next packet.
 
 **What is left.** The SYNs of the host's last 5 s, which is the tester's own case. A real client may have connected in the host's last moment, and is owed its probes for a minute behind a slow router.
-To announce every handshake's end would shrink the 5 s to a round trip, for one more message to every site for each connection. It was not built.
+To announce every handshake's end would shrink the 5 s to a round trip, for one more message to every site for each connection.
+
+**That was built later, and not kept.** With every handshake reported unfinished at once and taken back at its end, the test's flood drew no more than its SYNs. But with the 50 probes used up, as in a flood,
+1 of 30 simulated losses of a site left a real client unreset 3.9 s after its server's death. A client whose handshake ends as its site dies is a forged SYN to every node that is left, and a hang is the worse harm.
 
 **Tests.** `ForgedFlows.*`, and `KnownIssueForgedFlows.OfAHostsLastSecondsDrawNoMoreThanTheirSyns` for what is left.
