@@ -95,6 +95,16 @@ TEST(NoEtcd, NorAreClientsResetThatHearNothingForAWhile) {
   stage.run_for(60s);
 }
 
+TEST(NoEtcd, NorAreThoseBehindACutLink) {
+  ServedWithoutEtcd stage;
+  Network& network = stage.world.network;
+  network.link(1, 2).cuts = network.link(2, 1).cuts = 1;
+  stage.run_for(30s);
+  network.link(1, 2).cuts = network.link(2, 1).cuts = 0;
+  stage.run_for(5s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST(KnownIssueNoEtcd, ADeadHostsSilentClientsAreResetThoughEveryForwarderHasRestarted) {
   ServedWithoutEtcd stage(std::nullopt);
   stage.host().power_off();

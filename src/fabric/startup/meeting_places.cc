@@ -19,6 +19,13 @@ NodeId MeetingPlaces::of(ShardId shard, size_t first_site) const {
   return NodeId::kNone;
 }
 
+bool MeetingPlaces::hears_every_site() const {
+  const auto answers = [this](const ForwarderRecord& forwarder) { return runs(forwarder.node.id); };
+  return std::ranges::all_of(node_.peers.membership()->sites, [&](const SiteMembers& site) {
+    return site.forwarders->empty() || std::ranges::any_of(*site.forwarders, answers);
+  });
+}
+
 void MeetingPlaces::ask_around() {
   if (!questions_.due(node_.now())) return;
   for (const SiteMembers& site : node_.peers.membership()->sites) {

@@ -16,7 +16,8 @@ class MeetingPlaces {
   // See Joiner::MeetingPlace.
   NodeId of(ShardId shard, size_t first_site) const;
 
-  // It needs a membership.
+  // These two need a membership.
+  bool hears_every_site() const;
   void ask_around();
   void forget_all() { unanswered_since_.clear(); }
   void on_present(Peer& from, const msg::Present& present);

@@ -101,7 +101,10 @@ struct StartupForwarder::Speaker {
     if (datagram.size() > ReplyHeader::kBytes) replies.on_tunnel(datagram);
   }
   void on(const Peer& /*from*/, const msg::Fragment& piece) { send_joined(joiner.join(piece), node.now()); }
-  void on(Peer& from, const msg::Present& present) { places.on_present(from, present); }
+  // Startup forwarders relay no packets, so only the direct way counts.
+  void on(const Letter& letter, const msg::Present& present) {
+    if (!letter.relayed) places.on_present(*letter.from, present);
+  }
   void on(const Peer& /*from*/, const msg::Outdated& outdated) {
     outdated_up_to = std::max(outdated_up_to, outdated.sequence);
   }
@@ -167,7 +170,7 @@ struct StartupForwarder::Speaker {
     // A SYN that came too late there would go unanswered.
     const bool may_pass = !packet.is_syn() || node.now() - received < kDeadline / 2;
     const bool is_done = refusals.has_answered(packet.flow, received) ||
-                         (may_be_open && is_alone() && stuck.resets(packet, key, received)) ||
+                         (may_be_open && may_reset && stuck.resets(packet, key, received)) ||
                          (may_be_open && uses_routes() && routes.tunnel(packet, key));
     const bool asks = !is_done && may_be_open && may_ask;
     if (asks && fetches_routes()) routes.ask_about(key);
@@ -183,7 +186,8 @@ struct StartupForwarder::Speaker {
     passer.tick();
     routes.tick();
     refusals.tick();
-    is_alone() ? stuck.tick() : stuck.forget_all();
+    may_reset = is_alone() && places.hears_every_site();
+    may_reset ? stuck.tick() : stuck.forget_all();
     fetches_routes() && has_run_for(kMonitorsSpeakWithin) ? places.ask_around() : places.forget_all();
     const Time pieces_due = move_pieces();
     if (!fetches_routes()) return pieces_due;
@@ -212,6 +216,7 @@ struct StartupForwarder::Speaker {
   MeetingPlaces places{node};
   Joiner joiner{node, std::bind_front(&MeetingPlaces::of, &places)};
   std::vector<Waiting> joined;  // They have no way yet.
+  bool may_reset = false;       // Not beside a cut link, which registered forwarders would go round.
   uint64_t outdated_up_to = 0;
   Revision heard = Revision::kNone;
   std::set<NodeId> earlier_ids;  // The process has sent under them.
