@@ -42,6 +42,9 @@ Entries from before 0.5.0 use these names:
 - [A Fast Open request was read twice](fast-open-twice.md) (0.5.1)
 - [A reused port needed a third SYN beside a lagging site](reused-port-beside-a-lag.md) (0.5.1)
 - [A late SYN of an aborted connection reached a second server](syn-after-an-abort.md) (0.5.1)
+- [A home that is reached through a far site refused UDP flows](far-home.md) (0.5.1)
+- [A client that meets a full accept queue twice is refused](full-accept-queue.md) (0.5.1)
+- [Beside forged SYNs, a silent client whose last ACK was lost was reset late](lost-last-ack.md) (0.5.1)
 
 ## Choosing a server
 
@@ -54,6 +57,7 @@ Entries from before 0.5.0 use these names:
 - [A restart gave a failing backend new connections](spells-at-a-restart.md) (0.4.0)
 - [A backend of weight 0 kept a client with a fixed port for ever](weight-0-and-fixed-ports.md) (0.4.0)
 - [Nearest placement gave one address two hosts](first-choices.md) (0.5.1)
+- [Far sites, or one lost notice, gave an address two hosts](far-arbiters.md) (0.5.1)
 
 ## Carrying connections through a site's loss
 
@@ -71,6 +75,8 @@ Entries from before 0.5.0 use these names:
 - [Doubting a stale route](stale-routes.md) (0.2.0)
 - [Live packets at a wrong host's gate](strays.md) (0.3.0)
 - [Packets that moved a gate's numbers](unverified-packets.md) (0.3.0)
+- [A far exit's death makes TCP late](far-exits.md) (0.5.1)
+- [Two failed attempts at a nudge that sets no error](nudge-without-an-error.md) (0.5.1)
 
 ## Resetting a dead host's clients
 
@@ -106,6 +112,9 @@ Entries from before 0.5.0 use these names:
 - [A silent client with 0 in its window was never reset](probe-at-zero.md) (0.5.1)
 - [A NAT dropped the probes of a lost site's youngest clients](probe-behind-a-nat.md) (0.5.1)
 - [A slow forwarder forgot to tell silent UDP clients](slow-forwarders-errors.md) (0.5.1)
+- [A silent client that missed its RST after a quick reboot hung](probe-after-a-reboot.md) (0.5.1)
+- [With every forwarder restarted and no etcd, a dead host's clients hung](stuck-clients.md) (0.5.1)
+- [A restored table left silent clients waiting](restored-table-silent-clients.md) (0.5.1)
 
 ## UDP flows
 
@@ -142,6 +151,9 @@ Entries from before 0.5.0 use these names:
 - [Long datagrams from a slow uplink were overtaken](fragments-from-slow-uplinks.md) (0.5.1)
 - [A UDP server's successor on the host got its players](successor-on-the-host.md) (0.5.1)
 - [A wildcard UDP server never learnt an IPv4 path's MTU](udp-path-mtu.md) (0.5.1)
+- [Ended UDP flows filled the forwarders beside a dark site](forgotten-flows.md) (0.5.1)
+- [The script for a returning fixed port stops in its setup (N18)](fixed-port-returns.md) (0.5.1)
+- [Two kinds of successor on the host still got the old players](unseen-successors.md) (0.5.1)
 
 ## Splits and overlapping faults
 
@@ -167,6 +179,9 @@ Entries from before 0.5.0 use these names:
 - [Two faults at once](two-faults.md) (0.1.0)
 - [Two of six sites are cut off together](two-sites-cut-off.md) (0.5.0)
 - [Trying to keep a lone site's hosts running](fence-without-a-clock.md) (0.5.1)
+- [Letting the gate reset in a split: built, and not kept](the-gate-decides.md) (0.5.1)
+- [One replaced home knew, and did not tell the others](past-quorum-passes-on.md) (0.5.1)
+- [Tries at the refusals and late answers of one fault](tries-at-one-fault-misses.md) (0.5.1)
 
 ## Who is alive, and by which path
 
@@ -230,6 +245,14 @@ Entries from before 0.5.0 use these names:
 - [Floods in pulses, and floods that pass the challenge](pulses-and-answered-challenges.md) (0.5.1)
 - [TCP stayed frozen after its agent had been starved](stale-queue.md) (0.5.1)
 - [The soak with one starved node at a time](starved-soak.md) (0.5.1)
+- [In a flood, a client behind a pool of addresses hung](address-pools.md) (0.5.1)
+- [Proposals were repeated into congested links](blind-resends.md) (0.5.1)
+- [With three copies, a host's index was crowded](crowded-hold-index.md) (0.5.1)
+- [Healthy forwarders buried a starved one in a flood's rounds](flood-and-a-swamped-site.md) (0.5.1)
+- [Forwarders beside a UDP flood, or restarted in it, took players for strangers](networks-beside-a-flood.md) (0.5.1)
+- [Nudges kept a busy agent overloaded](nudges-fed-an-overload.md) (0.5.1)
+- [Five old misses under load](old-misses-under-load.md) (0.5.1)
+- [A starved node kept its duties](relief.md) (0.5.1)
 
 ## Restarts and recovery
 
@@ -278,6 +301,12 @@ Entries from before 0.5.0 use these names:
 - [A node's copies of etcd stayed old after a full disk](copies-after-a-full-disk.md) (0.5.1)
 - [A restored state_dir sent players to an earlier match](restored-server-files.md) (0.5.1)
 - [A restart lost a connection's mark](mark-lost-in-a-restart.md) (0.5.1)
+- [An agent's own start uses up much of the second](agents-own-start.md) (0.5.1)
+- [Without etcd, fragments were sent to meet at a dead forwarder](meeting-places.md) (0.5.1)
+- [A forwarder whose wall clock had stepped back was not heard without etcd](outdated-numbers.md) (0.5.1)
+- [Leaving the table on its disk, so that clearing `/dev/shm` cannot lose it](table-stays-on-its-disk.md) (0.5.1)
+- [Sending unknown UDP flows to the host whose table is in doubt](unknown-flows-to-the-doubted-host.md) (0.5.1)
+- [Voting before the hosts' lists are in](voting-during-a-rebuild.md) (0.5.1)
 
 ## Handovers and upgrades
 
@@ -302,6 +331,10 @@ Entries from before 0.5.0 use these names:
 - [A frozen successor kept an agent from restarting](frozen-successor.md) (0.5.1)
 - [A handover on a full disk reset a container's players](handover-on-a-full-disk.md) (0.5.1)
 - [The upgrade ended a masquerading port's players](masqueraded-in-an-upgrade.md) (0.5.1)
+- [`flowfabric claim` failed just after a handover](command-in-a-handover.md) (0.5.1)
+- [An upgraded host had no spare copy of its claims](no-spare-after-an-upgrade.md) (0.5.1)
+- [The upgrade cut off UDP players who had come before their claim](upgrade-cut-off-early-players.md) (0.5.1)
+- [Two fixes broke the upgrade from 0.5.0](released-layouts.md) (0.5.1)
 
 ## Membership and etcd
 
@@ -327,6 +360,8 @@ Entries from before 0.5.0 use these names:
 - [A lost etcd ended every connection](etcd-rebuild.md) (0.5.1)
 - [A restored member of etcd confirmed commands and claims](lone-restored-member.md) (0.5.1)
 - [One site refused half of its players after one machine died](one-site-and-etcd.md) (0.5.1)
+- [A running copy of etcd confirmed claims and commands](copy-of-etcd.md) (0.5.1)
+- [Rebuilds of etcd that did not hold](rebuilds-that-did-not-hold.md) (0.5.1)
 
 ## Claims and Kubernetes
 
@@ -370,6 +405,11 @@ Entries from before 0.5.0 use these names:
 - [A fixed-port client's second match was not recorded](fixed-ports-second-match.md) (0.5.1)
 - [A killed container's datagrams waited for the next one](queued-for-the-next-container.md) (0.5.1)
 - [A server that was replaced as its agent stopped passed on its players](replaced-as-the-agent-stops.md) (0.5.1)
+- [Claims get 503 beside stale forwarders in two sites (K100)](claims-beside-stale-forwarders.md) (0.5.1)
+- [UDP flows did not follow their server to its first target](first-target.md) (0.5.1)
+- [A crashed match's players reached the next match at the same target](next-match-at-a-target.md) (0.5.1)
+- [A macvlan container's successor got its players](replaced-macvlan-container.md) (0.5.1)
+- [A server that claimed late lost its players at its restart](restart-after-a-late-claim.md) (0.5.1)
 
 ## The kernel path and routers
 
@@ -388,6 +428,7 @@ Entries from before 0.5.0 use these names:
 - [XDP, and a source port for each flow](xdp-and-source-ports.md) (0.3.0)
 - [A route with no next hop counted as announced](bird-next-hop.md) (0.5.1)
 - [A host did not notice the death of its only exit](own-exit-dies.md) (0.5.1)
+- [A narrow member of an ECMP group kept losing long packets](narrow-tunnel-ports.md) (0.5.1)
 
 ## The game host's network
 
@@ -442,6 +483,17 @@ Entries from before 0.5.0 use these names:
 - [A container that was replaced just after a restart passed on its players](targets-waited-for-the-hooks.md) (0.5.1)
 - [Three fixes that harmed other players](last-repairs-of-hosts.md) (0.5.1)
 - [A restarted agent took its own copy of a route for a way out](own-copy-of-a-route.md) (0.5.1)
+- [A container's link that was down for under a second reset TCP (K109)](brief-loss-of-a-containers-link.md) (0.5.1)
+- [A container behind a gateway is not missed (K64)](container-behind-a-gateway.md) (0.5.1)
+- [One silent gateway of several hung its players](gateway-detour.md) (0.5.1)
+- [A firewall that rejects untracked packets ended redirected connections](rejected-redirect.md) (0.5.1)
+- [A reload after the agent's restart reset redirected connections](reload-after-a-restart.md) (0.5.1)
+- [A firewall's reload gave UDP players an error](reload-drew-errors.md) (0.5.1)
+- [A firewall was noticed late if the client resent seldom](seldom-resends.md) (0.5.1)
+- [A named target never learnt an IPv6 path's MTU from its fragments](too-big-for-fragments.md) (0.5.1)
+- [One client port cannot use two redirected ports of a wildcard server](two-redirects-from-one-port.md) (0.5.1)
+- [TCP players hung behind a source check that no probe finds](unheard-syn-acks.md) (0.5.1)
+- [A reply came from a mapped port's target](unnoticed-shaper.md) (0.5.1)
 
 ## Operating a fabric
 
@@ -578,6 +630,8 @@ Entries from before 0.5.0 use these names:
 - [The drill took the product's word for an overload](busy-was-its-own-excuse.md) (0.5.1)
 - [The lab damaged replies through another site's exit](lab-replies-checksum.md) (0.5.1)
 - [Two drills' reports differed from their histories](reports-against-histories.md) (0.5.1)
+- [A doubled datagram in the simulator](simulated-replay-marks.md) (0.5.1)
+- [Random runs with exits in only some sites](subsets-of-exits.md) (0.5.1)
 
 ## Tests, reviews and the build
 
@@ -601,3 +655,5 @@ Entries from before 0.5.0 use these names:
 - [The test of tunnels failed by chance](tunnel-test-route.md) (0.4.0)
 - [The tests that 0.5.1 changed](review-of-0.5.1-tests.md) (0.5.1)
 - [The real-time tests get a strict form](strict-tests.md) (0.5.1)
+- [A test of the agent's repairs failed by chance](flushed-rules-by-chance.md) (0.5.1)
+- [The trial of limits refused its own ordinary players](trial-of-limits.md) (0.5.1)
