@@ -6,4 +6,4 @@ A tester of the fixes and a run of `tests/upgrade/run` found it before any relea
 
 **Fix.** The new facts travel in new kinds and in spare bits.
 
-**Test.** `ReleasedMessages.KeepTheirLayout` has the count of each kind's fields, taken from 0.5.0's headers. It does not notice a changed meaning.
+**Test.** `ReleasedMessages.KeepTheirLayout` has the sizes of each kind's fields, taken from 0.5.0's headers. It does not notice a changed meaning.
