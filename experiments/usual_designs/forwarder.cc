@@ -14,7 +14,7 @@ namespace ff {
 
 struct Forwarder::Parts {
   Parts(Settings settings, const NodeInfo& self, ForwarderPorts& ports, Time now)
-      : node(std::move(settings), self, 0, ports, now), steward(node, monitor, ports) {}
+      : node(std::move(settings), self, 0, ports, now), steward(node, monitor, [] { return 0.0; }, ports) {}
 
   void on(Peer& from, const msg::Routed& copy) { steerer.on_copy(from, copy); }
   void on(Peer& /*from*/, const msg::Release& release) { steerer.on_close(release); }
