@@ -1,28 +1,29 @@
 # Ended UDP flows filled the forwarders beside a dark site
 
-**Found by** the model-labelled review of [the fix for cut-off clients](client-at-a-silent-site.md), as a regression from 0.5.0 (K10, K133). [Shedding](shed-flows.md) freed the hosts, but the homes kept every vote, and in the end refused all new UDP players.
+**Found by** the model-labelled review of [the fix for cut-off clients](client-at-a-silent-site.md), as a regression from 0.5.0 (K10, K133). [Shedding](shed-flows.md) freed the hosts, but the homes keep every vote, and in the end refuse all new UDP players. It is still open: a cure was built, worked, and was undone.
 
-**Cause.** The majority cannot tell a dark site from one that is cut off, so it took no flow to have ended. But the cut-off site can tell, and its knowledge was not used.
+**Cause.** The majority cannot tell a dark site from one that is cut off, so it takes no flow to have ended.
 
-**Fix.** The model came first (`spec/stranding.pml`).
+**The attempt** (d6da1027). A home whose room for UDP was half used audited with a new message, `Crowded`. The gate then gave up an overdue or shed flow, and answered `Forget`.
+The cut-off site remembered who sent to it, and the homes kept those clients closed after the repair. With tables of 500 flows, 900 newcomers in 900 s all got in.
 
-- A home whose room for UDP, or a service's share of it, is half used audits with `Crowded`. The gate then gives up an overdue or shed flow, and answers `Forget`. Below that half, nothing has changed.
-- A forwarder that has been out of touch for 15 s notes the UDP tuples that it cannot serve, and marks their rounds after the repair.
-- A home that has forgotten any flow denies a marked round for a tuple that has no vote, and keeps that tuple closed until it pauses. A catch-up carries that knowledge.
+**Why it was undone.** A client that went to the site after the cut, stayed 300 s and left before the repair got a second server, with no fault but the cut. The order of harms puts that above any refusal.
+For the majority that run is the same as a pause beside a dark site, so finite tables must either open it or refuse newcomers. They refuse, and both messages are gone.
 
 | Also considered | Why not |
 |---|---|
 | Only the cut-off site's memory, with flows ending at 300 s as in 0.5.0 | A client that the router takes back before the repair would get a second server with empty tables. |
 | That site closes its clients' tuples by itself | It cannot know the flows that opened after the cut, so it would shut out every newcomer who had tried during a long split. |
 | That site withdraws its route, and so is dark | Clients with no other route go on sending, and nobody remembers them. |
-| The oldest flows first | Neither a vote nor the filter has a flow's last packet. The audit's order is as good as random. |
 
-**Two more waits ran beside a silent site.** The 300 s for which a doubted table keeps its votes did give a second server. At their end, its unknown flows now count as shed.
-A rebuild's 160 s cannot wait for the site, since that would refuse UDP for as long as it is dark. Such a home now counts as having forgotten flows.
+**What stays** only prevents second servers, in two waits that ran on beside a silent site.
 
-**Cost.** Two messages, which 0.5.0 skips. A cut-off forwarder keeps up to 262,144 tuples. If flows were forgotten, a newcomer that kept trying at the cut-off site needs a new port, or a pause of 300 s; its refusals count as `table_full`.
+- The 300 s for which a doubted table keeps its votes. At their end, its unknown flows count as shed.
+- A rebuild's wait for unknown UDP flows. It cannot wait for the site, since that would refuse UDP for as long as it is dark. So such a home counts as having forgotten flows, and a catch-up carries that knowledge.
+  A forwarder that has been out of touch for 15 s notes the UDP tuples that it cannot serve, and marks their rounds after the repair. The home denies a marked round for a tuple that has no vote, and keeps that tuple closed until it pauses (`spec/stranding.pml`).
 
-**What is left.** A client that goes to the site after the cut, stays 300 s while the tables overflow, and leaves before the repair. For the majority that run is the same as a pause beside a dark site, so finite tables must either open it or refuse all newcomers. The model shows it as `GAP=1`.
-A dead host's tuples still stay closed while the site is dark: they do not grow, so the lesser harm can be kept there.
+**Cost.** A cut-off forwarder keeps up to 262,144 tuples. After such a rebuild, a newcomer that kept trying at the cut-off site needs a new port, or a pause of 300 s; its refusals count as `table_full`.
 
-**Tests.** `ForgottenUdpFlows.*`, `StrandedUdpClients.*`, `OlderTable.NorAfterASitesLongSilence`, and `KnownIssueForgottenFlows.*` for what is left.
+**What is left.** After such a rebuild, a client that leaves the cut-off site before the repair can get a second server, as it could before the attempt. The model shows it as `GAP=1`.
+
+**Tests.** `StrandedUdpClients.*` and `OlderTable.NorAfterASitesLongSilence`. The expected failures are `KnownIssueSilentSite.*` for the full tables, and `KnownIssueForgottenFlows.*` for what is left.

@@ -1,4 +1,4 @@
-/* Rule 6: crowded homes forget overdue UDP flows, though a client may be sending at the silent site.
+/* Rule 9: a rebuild waits out the UDP flows that no host lists, though a client may be sending at the silent site.
  *
  * One tuple and its three homes, of which the last is in the site that is cut off. The client pauses for less than
  * STRANDING ticks, which is as long as a flow may be idle. The router may move it at any time, except away from that
@@ -29,8 +29,8 @@ typedef Home {
 
 Home home[3];
 bool is_cut, has_been_cut, at_that_site, only_that_site_knows, is_marked;
-bool hold = true;
-byte heard = IDLE;     /* By the gate. */
+bool hold = true;      /* The rebuild has not yet forgotten the flow. */
+byte heard = IDLE;     /* By the homes that listen. */
 byte stranded;         /* By the ingress of that site. */
 byte patience = IDLE;  /* The client sends before this runs out. */
 

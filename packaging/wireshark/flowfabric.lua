@@ -108,8 +108,6 @@ local MESSAGES = {
   { "Outdated", "sequence" },
   { "Present", "is_answer" },
   { "Resent", "flow:flow isn is_question" },
-  { "Crowded", "flow:flow" },
-  { "Forget", "flow:flow host floor:ballot spread" },
   { "LastClaim", "written read_to" },
   { "Strained", "clock:ballot strain flooded" },
   { "SiteStrained", "swamped" },

@@ -17,23 +17,23 @@ namespace ff::msg {
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
-                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
-                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
-                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
-                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
-                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
-                    Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield, Yielded, Told, Proven, IsProven,
-                    GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed, Way, Lost,
-                    Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold, Settle, Settled, Reused,
-                    HalfOpen, Outdated, Present, Resent, Crowded, Forget, LastClaim, Strained, SiteStrained>;
+using All =
+    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
+            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
+            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
+            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
+            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
+            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
+            ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
+            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, LastClaim, Strained, SiteStrained>;
 // Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
 // is written against nothing before it, so that a node of an earlier release can skip it.
 constexpr uint8_t kKindsKnownToAll = 90;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
-                              GetRoster, Enrolled, Pass, Crowded, LastClaim>;
+                              GetRoster, Enrolled, Pass, LastClaim>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
 using OnlyForStartup = mp_list<Roster, Outdated>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
@@ -59,7 +59,7 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 // How long a message may wait for others to share a datagram with.
 template <typename Message>
 constexpr Duration kPatience =
-    kIn<Message, mp_list<Confirmed, Finished, Release, Forget, Told>>            ? 25ms
+    kIn<Message, mp_list<Confirmed, Finished, Release, Told>>                    ? 25ms
     : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
                                                                                  : 0ms;
 

@@ -1,4 +1,4 @@
-// Far more UDP flows come and go beside a silent site than the forwarders can record.
+// UDP flows beside a silent site, where any of their clients may be sending.
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
@@ -10,12 +10,8 @@ namespace {
 
 struct BesideASilentSite {
   static constexpr uint32_t kGroup = 10;
-  static constexpr Duration kStep = 10s;
 
-  explicit BesideASilentSite(size_t max_holds = 50'000, double table_share = 1)
-      : fabric(static_cast<size_t>(500 / table_share), max_holds) {
-    fabric.settings.services.front().limits.table_share = table_share;
-    for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
+  BesideASilentSite() {
     fabric.cut_off = {3, 6};
     fabric.run_for(3s);
   }
@@ -40,49 +36,49 @@ struct BesideASilentSite {
     return served.size();
   }
 
-  // A group comes and goes in each step. Returns how many of them were refused.
-  size_t churn(Duration span, const std::function<void()>& in_each_step) {
-    size_t refused = 0;
-    for (const Time end = fabric.now + span; fabric.now < end;) {
-      const Time next = fabric.now + kStep;
-      refused += kGroup - send(++groups, 1);
-      in_each_step();
-      fabric.run_for(next - fabric.now);
-    }
-    return refused;
-  }
-
-  // The first group opens beside the cut, and then sends beyond it until the homes have forgotten it.
-  void strand_first_group() {
+  // The first group opens beside the cut, and then sends beyond it. Meanwhile a host stops, and the other
+  // sites' homes rebuild without its flows. Returns how many of the group have another host.
+  size_t strand_first_group() {
     EXPECT_EQ(send(0, 1), kGroup);
-    EXPECT_EQ(churn(2 * kUdpIdle, [&] { EXPECT_EQ(send(0, 3), 0U); }), 0U);
+    EXPECT_GT(fabric.holds(4), 0U);
+    const size_t elsewhere = fabric.holds(5);
+    fabric.lapse_host(4);
+    fabric.lapse_host(6);  // The rebuild would wait for its list.
+    fabric.restart_forwarders({1, 2}, /*seated=*/true);
+    for (const Time end = fabric.now + kRetirementWait + 20s; fabric.now < end; fabric.run_for(10s))
+      EXPECT_EQ(send(0, 3), 0U);
+    EXPECT_EQ(send(++groups, 1), kGroup) << "the rebuild is not over";
+    return elsewhere;
   }
 
-  WiredFabric fabric;
+  WiredFabric fabric{500, 50'000};
   uint32_t groups = 0;
 };
 
-TEST(ForgottenUdpFlows, LeaveRoomForNewPlayersForAsLongAsASiteIsSilent) {
-  for (const auto& [max_holds, table_share] : {std::pair(50'000, 1.0), {400, 1.0}, {50'000, 0.25}}) {
-    SCOPED_TRACE(testing::Message() << max_holds << " holds, a share of " << table_share);
-    BesideASilentSite stage(max_holds, table_share);
-    const auto play_on = [&] { EXPECT_EQ(stage.send(0, 2), BesideASilentSite::kGroup); };
-    EXPECT_EQ(stage.churn(3 * kUdpIdle, play_on), 0U);
-    EXPECT_EQ(stage.fabric.count(Counter::kOpened), (stage.groups + 1) * BesideASilentSite::kGroup);
-  }
+// A group comes and goes every 10 s, so 300 flows at most are not yet overdue.
+TEST(KnownIssueSilentSite, LeavesRoomForNewUdpPlayers) {
+  BesideASilentSite stage;
+  const auto refused_in = [&](Duration span) {
+    size_t refused = 0;
+    for (const Time end = stage.fabric.now + span; stage.fabric.now < end; stage.fabric.run_for(8500ms))
+      refused += BesideASilentSite::kGroup - stage.send(++stage.groups, 1);
+    return refused;
+  };
+  EXPECT_EQ(refused_in(kUdpIdle + 30s), 0U);
+  const size_t refused = refused_in(kUdpIdle);
+  expect_known_issue("full tables", [&] { EXPECT_EQ(refused, 0U) << "full tables"; });
 }
 
-TEST(ForgottenUdpFlows, StayClosedToClientsThatWentOnSendingBeyondTheCut) {
+TEST(StrandedUdpClients, StayClosedAfterARebuildThatCouldNotHearThem) {
   BesideASilentSite stage;
-  stage.strand_first_group();
+  const size_t elsewhere = stage.strand_first_group();
   for (const uint32_t id : {1, 2, 3}) stage.fabric.hand_over(id);
   stage.fabric.cut_off.clear();
-  for (int tries = 0; tries < 4; ++tries) ASSERT_EQ(stage.send(0, 3), 0U) << "a second server";
-  EXPECT_GE(stage.fabric.to_players.size(), BesideASilentSite::kGroup);
+  for (int tries = 0; tries < 4; ++tries) ASSERT_LE(stage.send(0, 3), elsewhere) << "a second server";
   EXPECT_EQ(stage.send(++stage.groups, 3), BesideASilentSite::kGroup);
-  for (uint32_t step = 0; step < 8; ++step) {
+  for (uint32_t step = 0; step < 4; ++step) {
     stage.fabric.run_for(100s);
-    ASSERT_EQ(stage.send(0, 1 + step % 2), 0U) << "a second server";
+    ASSERT_EQ(stage.send(0, 1 + step % 2), elsewhere) << "a second server";
   }
   stage.fabric.run_for(kUdpIdle + 5s);
   EXPECT_EQ(stage.send(0, 3), BesideASilentSite::kGroup);
@@ -99,9 +95,9 @@ TEST(StrandedUdpClients, GetInAfterTheRepairIfNoFlowWasForgotten) {
 // To the other sites this run is the same as one in which those clients have paused beside a dark site.
 TEST(KnownIssueForgottenFlows, StayClosedToClientsThatLeaveTheCutOffSiteBeforeItsRepair) {
   BesideASilentSite stage;
-  stage.strand_first_group();
+  const size_t elsewhere = stage.strand_first_group();
   const size_t served = stage.send(0, 1);
-  expect_known_issue("opened anew", [&] { EXPECT_EQ(served, 0U) << "opened anew"; });
+  expect_known_issue("opened anew", [&] { EXPECT_LE(served, elsewhere) << "opened anew"; });
 }
 
 }  // namespace

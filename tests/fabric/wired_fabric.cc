@@ -164,13 +164,15 @@ void WiredFabric::set_keys(uint32_t id, const std::vector<ClusterKey>& keys) {
   id <= shape_.forwarders() ? forwarder(id).set_cluster_keys(keys) : agent(id)->set_cluster_keys(keys);
 }
 
-void WiredFabric::restart_forwarders(const std::vector<uint32_t>& ids) {
+void WiredFabric::restart_forwarders(const std::vector<uint32_t>& ids, bool seated) {
   Membership next = *membership_;
   for (const uint32_t id : ids) {
     next.revision = Revision{static_cast<uint32_t>(next.revision) + 1};
     NodeInfo successor = node_in(shape_, id);
     successor.id = NodeId{static_cast<uint32_t>(next.revision)};
-    next.sites[successor.site].forwarders = share(std::vector<ForwarderRecord>{{successor, 0}});
+    SiteMembers& site = next.sites[successor.site];
+    site.forwarders = share(std::vector<ForwarderRecord>{{successor, 0}});
+    if (seated) site.seating = share(reseat(*site.seating, *site.forwarders, settings.shards, next.revision));
   }
   membership_ = share(std::move(next));
   for (const uint32_t id : ids) forwarders_.at(id - 1) = make_forwarder(id);
@@ -193,6 +195,18 @@ NodeId WiredFabric::reboot_host(uint32_t id, uint32_t unaware_forwarder) {
   }
   for (const auto& node : agents_) brief(*node);
   return host.id;
+}
+
+void WiredFabric::lapse_host(uint32_t id) {
+  Membership next = *membership_;
+  next.revision = Revision{static_cast<uint32_t>(next.revision) + 1};
+  next.sites[node_in(shape_, id).site].hosts = share(std::vector<HostRecord>{});
+  next.retired.push_back({.host = NodeId{id}, .at = next.revision, .has_lapsed = true});
+  build_steering(next, nullptr);
+  membership_ = share(std::move(next));
+  frozen.insert(id);
+  for (const auto& node : forwarders_) node->on_membership(membership_, now);
+  for (const auto& node : agents_) brief(*node);
 }
 
 void WiredFabric::restart_forwarder_apart(uint32_t id, std::shared_ptr<const Membership> its_own) {

@@ -64,14 +64,16 @@ class WiredFabric final : fuzzing::Unplugged {
   void deliver(uint32_t id, Bytes datagram);
   void run_for(Duration span);
   void set_keys(uint32_t id, const std::vector<ClusterKey>& keys);
-  // New processes register with these forwarders' numbers and addresses. No seat moves.
-  void restart_forwarders(const std::vector<uint32_t>& ids);
+  // New processes register with these forwarders' numbers and addresses. No seat moves, unless `seated`.
+  void restart_forwarders(const std::vector<uint32_t>& ids, bool seated = false);
   // Likewise, but in an etcd of which the other nodes hear nothing.
   void restart_forwarder_apart(uint32_t id, std::shared_ptr<const Membership> its_own);
   // A new agent takes up the table, and nothing else.
   void crash_agent(uint32_t id);
   // It registers anew, with a blank table, and all nodes but one forwarder read of that. Returns its new id.
   NodeId reboot_host(uint32_t id, uint32_t unaware_forwarder);
+  // It stops for good, and all nodes read that it has lapsed.
+  void lapse_host(uint32_t id);
   // Replaces the node by a successor. It calls `between_slices` after each slice but the last.
   // Returns how many slices that took.
   size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});

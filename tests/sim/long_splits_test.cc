@@ -127,7 +127,6 @@ TEST(LongSplits, AShedFlowsVotesStayUntilItsClientCouldHaveBeenHeard) {
   for (const bool dark : {true, false}) {
     Plan plan = LongSplit::plan_of(std::nullopt);
     plan.settings.max_flows = 64;
-    plan.settings.max_udp_flows = 1024;  // Crowded homes would forget them.
     plan.sites.front().hosts = 1;
     LongSplit stage(plan);
     stage.connect();

@@ -43,10 +43,9 @@ bool is_due(const Vote& vote, Ballot now, bool slow_turn) {
 
 }  // namespace
 
-Auditor::Auditor(Node& node, Votes& votes, HomeLimits& limits, const LastHolds& last_holds)
+Auditor::Auditor(Node& node, Votes& votes, const LastHolds& last_holds)
     : node_(node),
       votes_(votes),
-      limits_(limits),
       last_holds_(last_holds),
       sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
 
@@ -80,13 +79,6 @@ bool Auditor::may_be_in_use(const Flow& flow) const {
   if (flow.is_tcp()) return false;
   return heard_at_.contains(flow) ||
          (node_.now() < split_counts_until_ && !udp_timeout_of(node_.settings.services, flow));
-}
-
-// It may be an overdue UDP flow's, and new flows need its room.
-bool Auditor::is_in_the_way(const Flow& flow, const Vote& vote) const {
-  if (flow.is_tcp() || vote.ballot() + kUdpIdle > node_.clocks.ballot()) return false;
-  const std::optional<ServiceId> service = node_.services.find(flow);
-  return service ? short_of_room_[*service] : short_of_room_.all();
 }
 
 // A host that is not known to have stopped may be cut off, and still be answering.
@@ -158,14 +150,11 @@ void Auditor::probe_if_lost(const Flow& flow, const Vote& vote) {
 }
 
 void Auditor::ask_if_due(Peer& host, const auto& flow, Vote& vote, Turns turns) {
-  const bool must_go = short_of_room_.any() && is_in_the_way(flow.unpack(), vote);
-  if (must_go && vote.finished && node_.now() < split_counts_until_) turns.of = kLapsPerSlowAuditIfSmall;
   const bool slow_turn = ((turns.last + flow.client_port) & (turns.of - 1)) < turns.count;
   if (!is_due(vote, node_.clocks.ballot(), slow_turn)) return;
   vote.disputed = false;
   node_.counters.add(Counter::kAudits);
-  must_go ? node_.transport.send(host, msg::Crowded{flow.unpack()})
-          : node_.transport.send(host, msg::Query{0, flow.unpack()});
+  node_.transport.send(host, msg::Query{0, flow.unpack()});
 }
 
 size_t Auditor::audit(ShardId shard) {
@@ -178,7 +167,6 @@ size_t Auditor::audit(ShardId shard) {
   const uint32_t laps = votes_.table().size() <= kSmallTable ? kLapsPerSlowAuditIfSmall : kLapsPerSlowAudit;
   const uint32_t turns = take_turns(shard, turn);
   if (turns == 0) return 0;
-  short_of_room_ = limits_.services_short_of_room();
   bool looks_again = false;
   size_t inactive = 0;
   size_t udp = 0;

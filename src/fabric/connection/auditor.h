@@ -6,15 +6,16 @@
 // next connection. So such a ballot is lowered, once every round that the vote may stand for is over.
 #pragma once
 
-#include "fabric/connection/home_limits.h"
+#include "fabric/node.h"
 #include "fabric/recovery/last_hold.h"
+#include "fabric/tables/votes.h"
 #include "table/pacing.h"
 
 namespace ff {
 
 class Auditor {
  public:
-  Auditor(Node& node, Votes& votes, HomeLimits& limits, const LastHolds& last_holds);
+  Auditor(Node& node, Votes& votes, const LastHolds& last_holds);
 
   // A packet of the tuple has come to some ingress, or may have.
   void on_packet(const Key& key);
@@ -51,14 +52,11 @@ class Auditor {
   void begin_lap();
   uint32_t take_turns(ShardId shard, uint32_t turn);
   bool may_be_in_use(const Flow& flow) const;
-  bool is_in_the_way(const Flow& flow, const Vote& vote) const;
   bool may_go(const Flow& flow, NodeId host);
 
   Node& node_;
   Votes& votes_;
-  HomeLimits& limits_;
   const LastHolds& last_holds_;
-  std::bitset<kMaxServices> short_of_room_;  // As of this shard's audit.
   Sweeper sweeper_;
   uint64_t failures_seen_ = 0;
   Time busy_until_{};

@@ -24,18 +24,6 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   return std::min({homes.tick(), listing.tick(), expiry.tick(), admission.limits().tick()});
 }
 
-// The floor spares the vote of a client that has come back lately, and found no room.
-bool Gate::gives_up(Peer& home, const Flow& flow) {
-  if (!table.header().minimums_read || !view.quorum_in_sight() || kept_votes.may_lack(flow) ||
-      node.rules.blocks(flow))
-    return false;
-  Hold* hold = table.find(node.hasher.key(flow));
-  if (hold != nullptr ? !expiry.drop_if_overdue(*hold) : !shed_flows.may_have(flow)) return false;
-  const Ballot floor = std::max(node.clocks.ballot(), Ballot::kNone + kUdpIdle) - kUdpIdle;
-  node.transport.send(home, msg::Forget{flow, node.self.id, floor, true});
-  return true;
-}
-
 void Gate::on_lost_server(const Flow& flow) {
   if (flow.is_tcp()) return expiry.end_vanished(flow);
   Hold* hold = table.find(node.hasher.key(flow));

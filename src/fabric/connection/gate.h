@@ -20,8 +20,6 @@ struct Gate {
   // The kernel passes no packet unless `host_is_sound`.
   Time tick(bool fresh_view, bool host_is_sound);
   void follow_blocks() const;
-  // Rule 6. Lets a crowded home forget the flow, if only a silent site keeps it.
-  bool gives_up(Peer& home, const Flow& flow);
   // Its client is told, and reaches no other server.
   void on_lost_server(const Flow& flow);
   // Answers may be lost or waiting on their way to this agent, so that silence proves nothing.

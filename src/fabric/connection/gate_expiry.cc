@@ -143,27 +143,14 @@ std::vector<size_t> GateExpiry::holds_by_backend() const {
   return holds;
 }
 
-// The overdue holds that came through the silent site are the likeliest to be in use, and grow no more, so
-// they always stay. So do blocked ones, whose block may outlast the silence.
-bool GateExpiry::may_make_room(const Hold& hold) const {
-  return view_.quorum_in_sight() && view_.has_lately_missed_a_site() &&
-         !view_.has_lately_missed(hold.via_site) && !udp_timeout_of(node_.settings.services, hold.flow) &&
-         !node_.rules.blocks(hold.flow);
-}
-
-bool GateExpiry::drop_if_overdue(Hold& hold) {
-  const Seconds now = to_seconds(node_.now());
-  if (node_.now() - ticked_at_ > kSuspectAfter || node_.now() < sweep_from_) return false;  // As in tick().
-  if (!may_be_shed(hold, now) || !may_make_room(hold)) return false;
-  lent_.take_back(hold);
-  if (!may_be_shed(hold, now)) return false;  // A last packet has just kept it.
-  erase(node_.hasher.key(hold.flow), hold);
-  return true;
-}
-
-// Overdue holds get half of each bound that could refuse a new flow.
+// Overdue holds get half of each bound that could refuse a new flow. Those that came through the silent site
+// are the likeliest to be in use, and grow no more, so they always stay. So do blocked ones, whose block may
+// outlast the silence.
 bool GateExpiry::must_make_room(const Hold& hold) const {
-  if (!may_make_room(hold)) return false;
+  if (!view_.quorum_in_sight() || !view_.has_lately_missed_a_site() ||
+      view_.has_lately_missed(hold.via_site) || udp_timeout_of(node_.settings.services, hold.flow) ||
+      node_.rules.blocks(hold.flow))
+    return false;
   const std::optional<ServiceId> service = node_.services.find(hold.flow);
   const double share = service ? node_.settings.services[*service].limits.table_share : 1;
   const auto used = static_cast<double>(table_.size());

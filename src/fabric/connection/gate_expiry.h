@@ -30,8 +30,6 @@ class GateExpiry {
   void end_dropped(bool host_is_in_order);
   // Resets the server's end of a TCP connection, and gives up the hold.
   void abort(Hold& hold);
-  // It tells no home.
-  bool drop_if_overdue(Hold& hold);
   // Resets both ends of every connection.
   void abort_all();
   // Whether that hold has lately ended while its route was in use. The packets that come by it are no strays.
@@ -66,7 +64,6 @@ class GateExpiry {
   void keep_through_split(Hold& hold, Seconds now) const;
   void keep_through_block(Hold& hold) const;
   void count_as_overdue(const Hold& hold, bool is_overdue);
-  bool may_make_room(const Hold& hold) const;
   bool must_make_room(const Hold& hold) const;
   void shed(Hold& hold, Seconds now);
   void tell_if_half_open(const Hold& hold, Seconds now);

@@ -19,7 +19,7 @@ Home::Home(Node& node, LedgerMemory* ledger)
       transfers_(node, seats_, votes_, vote_log_, forgotten_),
       route_fetch_(node, seats_, transfers_),
       pages_(node),
-      auditor_(node, votes_, limits_, last_holds_) {}
+      auditor_(node, votes_, last_holds_) {}
 
 // A home that has left the panel would never hear of the release of its other votes.
 void Home::on_seats_changed(ShardId shard, Seat before) {
@@ -200,12 +200,6 @@ void Home::on_release(const msg::Release& release) {
   const Key key = node_.hasher.key(release.flow);
   spread(key.shard, release.host, release);
   if (votes_.release(key, release.host, release.floor)) node_.counters.add(Counter::kVoteReleased);
-}
-
-void Home::on_forget(const msg::Forget& forget) {
-  forgotten_.note_some();
-  spread(node_.hasher.key(forget.flow).shard, forget.host, forget);
-  on_release({forget.flow, forget.host, forget.floor, false});
 }
 
 // Other homes may have missed the release too, and new ones would copy the vote back from them. A lookup

@@ -30,7 +30,6 @@ class Home {
   void on_finished(const msg::Finished& finished);
   void on_half_open(const msg::HalfOpen& news);
   void on_release(const msg::Release& release);
-  void on_forget(const msg::Forget& forget);
   void on_absent(const Peer& host, const msg::Absent& absent);
   void on_read(Peer& from, const msg::Read& read, Channel channel);
   void on_closed(const msg::Closed& closed);

@@ -15,26 +15,11 @@ bool HomeLimits::has_too_much(const Flow& flow, TableUse use) {
   if (use.is_crowded() && sample_of(flow.protocol).of_address(flow.client.address, use.used) > use.free())
     return true;
   const auto service = node_.rules.shares_tables() ? node_.services.find(flow) : std::nullopt;
-  return service && has_used(*service, flow.protocol, 1);
-}
-
-// Of its own table, or a site that has lost most of its forwarders would shut the service out everywhere.
-bool HomeLimits::has_used(ServiceId service, Protocol protocol, double of_its_share) {
-  const size_t used = votes_.active(protocol);
-  const auto most = static_cast<size_t>(of_its_share * node_.settings.services[service].limits.table_share *
-                                        static_cast<double>(votes_.limit(protocol)));
-  return used >= most && sample_of(protocol).of_service(service, used) >= most;
-}
-
-std::bitset<kMaxServices> HomeLimits::services_short_of_room() {
-  std::bitset<kMaxServices> services;
-  if (const TableUse use = use_by(Protocol::kUdp); use.used > use.free()) return services.set();
-  for (size_t service = 0; node_.rules.shares_tables() && service < node_.settings.services.size();
-       ++service) {
-    services[service] = node_.settings.services[service].limits.table_share != 1 &&
-                        has_used(static_cast<ServiceId>(service), Protocol::kUdp, 0.5);
-  }
-  return services;
+  if (!service) return false;
+  // Of its own table, or a site that has lost most of its forwarders would shut the service out everywhere.
+  const auto most = static_cast<size_t>(node_.settings.services[*service].limits.table_share *
+                                        static_cast<double>(votes_.limit(flow.protocol)));
+  return use.used >= most && sample_of(flow.protocol).of_service(*service, use.used) >= most;
 }
 
 // The hash that chooses a tuple's shard is keyed, so any shard is a fair sample.

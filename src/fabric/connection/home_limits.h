@@ -2,8 +2,6 @@
 // can fill the homes while every host has room. This says which rounds are not to begin for that reason.
 #pragma once
 
-#include <bitset>
-
 #include "fabric/limits/crowding.h"
 #include "fabric/node.h"
 #include "fabric/tables/votes.h"
@@ -20,8 +18,6 @@ class HomeLimits {
     const TableUse use = use_by(flow.protocol);
     return (use.is_crowded() || node_.rules.shares_tables()) && has_too_much(flow, use);
   }
-  // Those whose UDP flows have used half of a bound that could refuse a new one.
-  std::bitset<kMaxServices> services_short_of_room();
   TableStatus status();
 
  private:
@@ -30,7 +26,6 @@ class HomeLimits {
             static_cast<size_t>(static_cast<double>(votes_.limit(protocol)) * usable_)};
   }
   bool has_too_much(const Flow& flow, TableUse use);
-  bool has_used(ServiceId service, Protocol protocol, double of_its_share);
   const TableSample& sample_of(Protocol protocol);
 
   const Node& node_;

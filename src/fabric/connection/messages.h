@@ -151,15 +151,6 @@ struct Release {
   Ballot floor;
   bool spread;
 };
-struct Crowded {  // As a home's Query, but the host gives the UDP flow up if only a silent site keeps it.
-  Flow flow;
-};
-struct Forget {  // The answer, if it has. The flow is not known to have ended.
-  Flow flow;
-  NodeId host;
-  Ballot floor;
-  bool spread;
-};
 struct Passed {     // A player's packet, from a forwarder that is not registered or whose round is overdue.
   Ballot received;  // On the receiver's clock, or earlier.
   Bytes packet;

@@ -23,10 +23,9 @@ class KeptVotes {
   bool are_kept() const { return header_.keeps_udp_votes_s > 0; }
   uint16_t seconds_left() const { return shed_.any() ? msg::kWhileASiteIsSilent : header_.keeps_udp_votes_s; }
   // Even with a witness, the monitors have the last word.
-  bool may_lack(const Flow& flow) const {
-    return last_beat_.awaits_answer() || (!flow.is_tcp() && are_kept());
+  bool may_free(const Flow& flow) const {
+    return !last_beat_.awaits_answer() && (flow.is_tcp() || !are_kept()) && !shed_.may_have(flow);
   }
-  bool may_free(const Flow& flow) const { return !may_lack(flow) && !shed_.may_have(flow); }
   // Like a flow's idle time, this passes only with a quorum in sight. Beside a silent site, the flows that
   // the table may lack are then overdue, and count as shed.
   void tick(Time now, bool quorum_in_sight, bool has_missed_a_site) {

@@ -1,7 +1,7 @@
-// Rule 6. While a site is silent no UDP flow is known to have ended, so crowded homes have to forget some.
-// If that site is only cut off, it knows so, and knows who still sends to it. Those clients are *stranded*.
-// After the repair their ingress marks their rounds, and a home that may have forgotten them keeps their
-// tuples closed until they pause.
+// Rule 9. A rebuild that waits out unknown UDP flows cannot hear their clients at a silent site, so it may
+// forget flows that are in use. If that site is only cut off, it knows so, and knows who still sends to it.
+// Those clients are *stranded*. After the repair their ingress marks their rounds, and a home that may have
+// forgotten them keeps their tuples closed until they pause.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
