@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import PROGRAM, SMALLEST_TOPOLOGY, Lab, wait_until
+from harness import PROGRAM, SMALLEST_TOPOLOGY, TUN, Lab, wait_until
 from one_host import FORWARDER, HOST, is_in_kernel, one_host_lab
 
 SO_RCVBUFFORCE = 33
@@ -95,6 +95,7 @@ def test_a_forwarders_threads_keep_the_order_of_fragmented_datagrams(tmp_path: P
     with one_host_lab(tmp_path) as lab:
         forwarder = lab.info["forwarders"][0]
         lab.do("forwarder_crash", site=0, forwarder=0)
+        wait_until(lambda: TUN not in lab.run(FORWARDER, "ip", "link"), "its device of one queue has gone")
         # The lab's links between sites know only one port of a forwarder, so the threads go without them.
         config = Path(forwarder["config"])
         text = re.sub(r"(?m)^wan_address = .*", "", config.read_text())
