@@ -32,3 +32,17 @@ The same for 47d4e193, on a machine with busier neighbours. It adds the agent's 
 | Echoes a second in user space, thousands | 34.8 (33.9 to 42.1) | 36.6 (29.3 to 41.4) |
 
 All ranges overlap, so these runs show no cost, and would miss one of a tenth. Containers and exits were not timed.
+
+## With the relief of starved nodes
+
+The same for 2bf6e78e. It also adds the hold index's part for each shard, and a few tests in the agent's kernel programs.
+
+| Median (range) | 0.5.0 | With the fixes |
+|---|---|---|
+| A packet in the engine, ns | 105.4 (99.6 to 108.4) | 100.7 (92.1 to 107.2) |
+| A round trip on the kernel path, µs | 137 (132 to 138) | 143 (134 to 150) |
+| CPU for that round trip, µs | 106.3 (105.7 to 107.2) | 110.5 (104.8 to 112.5) |
+| Echoes a second on the kernel path, thousands | 203 (201 to 224) | 196 (192 to 222) |
+| Echoes a second in user space, thousands | 43.4 (42.7 to 43.9) | 35.5 (30.2 to 41.8) |
+
+Only the last row's ranges do not overlap. Its loss of 18% was not traced to any one fix.
