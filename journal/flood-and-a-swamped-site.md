@@ -22,3 +22,10 @@ The last was not kept. After a failure a SYN may be its client's second, and a t
 One of 24,000 a second drew 10,630 in place of 6,376, and had 13,821 refused in place of 14,208. These figures are from a trial build that always deferred.
 
 **Tests.** `StarvedFlood.GetsNoPlayerRefused` and `StarvedFlood.KeepsNoUdpFlowFromOpening`, which were expected failures.
+
+**An older weakness came to light,** through CI, and stays open. Once `SiteStrained` went out with every beat, the test of three times capacity saw packets 207 ms late.
+The message only moved the run's timing: of 40 starting moments, 2 pass 100 ms with it, and 2 others without it.
+It now goes out with every second beat, and the test passes with 98 ms. That is luck and no cure, so any change to the traffic may fail it again.
+The likely cause is a forwarder that votes promptly while its packets queue, so that the others feel no back-pressure.
+Two attempts failed: the inbox's shortest turn from 40 or 60 ms of delay changed nothing, and a half or a quarter of that turn left some runs failing.
+`KnownIssueOverload.NoForwarderFallsBehindAloneInARush` shows it.

@@ -114,6 +114,18 @@ TEST(KnownIssueOverload, NobodyIsUnansweredThoughRefusalsAloneFillTheCores) {
   expect_known_issue("a third SYN", [&] { EXPECT_EQ(late, 0) << "some needed a third SYN"; });
 }
 
+// It depends on the moment at which the rush begins.
+TEST(KnownIssueOverload, NoForwarderFallsBehindAloneInARush) {
+  Duration worst{};
+  for (Duration calm = 490ms; calm < 530ms && worst < 100ms; calm += 1ms) {
+    BusyFabric fabric;
+    fabric.set_reconnects(false);
+    fabric.run_for(calm, 36, kPacketsPerMs);
+    worst = fabric.run_for(3s, 108, kPacketsPerMs).worst_delay;
+  }
+  expect_known_issue("packets were late", [&] { EXPECT_LT(worst, 100ms) << "packets were late"; });
+}
+
 TEST(LinksThatDeliverNothing, GetNoMoreMessagesThanInACalm) {
   BusyFabric fabric;
   fabric.set_reconnects(false);

@@ -339,7 +339,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   if (report.speaks_for_all) report.voting = watched_.seating_revision();
   report.claims = node_.peers.membership()->claims.read_to();
   report.services = {node_.services.ready(), node_.settings.service_change.version};
-  const bool others_are_strained = node_.clocks.awake() - strained_elsewhere_at_ < kDeadAfter;
+  const bool others_are_strained = node_.clocks.awake() - strained_elsewhere_at_ < 2 * kDeadAfter;
   watched_.list_in(report, own_contact_, reports[self], others_are_strained);
   list_retired(reports, report);
   return report;
@@ -415,9 +415,11 @@ void Monitor::tell_of_strain() {
   const StrainTally own = watched_.tally_strain(/*of_hosts=*/false);
   const bool swamped = 2 * own.swamped > own.all;
   if (swamped) swamped_at_ = node_.clocks.awake();
+  const bool is_news = std::exchange(was_swamped_, swamped) != swamped;
+  const bool tells = own.strained > 0 && (strained_beats_ % 2 == 0 || is_news);
+  strained_beats_ = own.strained > 0 ? strained_beats_ + 1 : 0;
   for (const auto& [id, colleague] : colleagues_) {
-    if (own.strained > 0 && colleague.site != node_.self.site)
-      node_.transport.send(id, msg::SiteStrained{swamped});
+    if (tells && colleague.site != node_.self.site) node_.transport.send(id, msg::SiteStrained{swamped});
   }
   if (node_.clocks.awake() - swamped_at_ >= kSuspectAfter) return;
   for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders)

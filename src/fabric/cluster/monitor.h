@@ -82,6 +82,8 @@ class Monitor {
   Time strained_elsewhere_at_{};
   Time swamped_at_{};                // Any site.
   std::optional<Time> reads_until_;  // On the real clock.
+  uint32_t strained_beats_ = 0;
+  bool was_swamped_ = false;
   Revision followed_ = Revision::kNone;
   msg::Census census_{};
   std::vector<NodeId> forwarders_;      // Of this site, seated or registered.
