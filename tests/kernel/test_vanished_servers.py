@@ -42,7 +42,8 @@ def open_players(lab: Lab) -> Iterator[list[socket.socket]]:
 @contextlib.contextmanager
 def link_away(lab: Lab, is_noticed: bool = True) -> Iterator[None]:
     """The host forgets its neighbours when a bridge loses its last port, but not beside another container."""
-    shell(lab, "ip link set box nomaster" + "; ip neighbour flush dev docker0" * is_noticed)
+    forget = "ip neighbour flush dev docker0"  # It fails if Linux has removed an entry that it has listed.
+    shell(lab, "ip link set box nomaster" + f"; {forget} || {forget} || {forget}" * is_noticed)
     try:
         yield
     finally:
