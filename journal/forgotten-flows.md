@@ -26,4 +26,16 @@ For the majority that run is the same as a pause beside a dark site, so finite t
 
 **What is left.** After such a rebuild, a client that leaves the cut-off site before the repair can get a second server, as it could before the attempt. The model shows it as `GAP=1`.
 
+**A second attempt, at that remainder.** We built the wait for the site: in `Transfers::time_absences`, a home keeps its vigil only while no site is silent. It covers a stopped host, and not a doubted table.
+
+| On the rig of `forgotten_flows_test.cc` | As it is | The vigil waits for the site |
+|---|---|---|
+| A stopped host's clients leave the cut-off site before its repair | A second server | None |
+| Newcomers that get in after the rebuild's wait, with the site still silent | 10 of 10 | 0 of 10 |
+| Newcomers that get in 6 s after the repair | 10 of 10 | 0 of 10 |
+
+It cures that case, and was taken out for its cost. By the order of harms alone it would stay, so this is a choice, and no impossibility.
+Every such rebuild beside a dark site would refuse all new UDP players of services with no `udp_timeout_ms`, for as long as the site is silent and for a whole wait more. Serving newcomers after a site's loss is the product's main job.
+The second server takes that same rebuild, and also a site that is cut off and not dark, a client that sends unanswered for 160 s, and a router that moves it before the repair.
+
 **Tests.** `StrandedUdpClients.*` and `OlderTable.NorAfterASitesLongSilence`. The expected failures are `KnownIssueSilentSite.*` for the full tables, and `KnownIssueForgottenFlows.*` for what is left.
