@@ -31,3 +31,8 @@ At cacc6fdb we ran 1,200 seeds of `one-fault` from 53000000, and 300 of `cut` fr
 
 Seed 86417014 breaks no promise now. The checks allow refusals for some seconds after a fault, so only `HealedSplit.NobodyWhoConnectsAfterItIsRefused` judges the moment of a repair.
 The delays that were seen with real processes were not run again, so `untraced-misses` stays.
+
+## Later, with real processes
+
+At 406a12ec we ran the drills `partition`, `link-cuts`, `forwarder-churn`, `site-return-kept`, `agent-restart` and `site-loss`, each with seeds 1 to 6, at 0.3 of their load on two cores.
+All 36 passed, with their listed known issues allowed. That is a small sample at a light load, and no fix was built, so it does not show that the misses are gone.
