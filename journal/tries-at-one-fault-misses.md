@@ -35,4 +35,4 @@ The delays that were seen with real processes were not run again, so `untraced-m
 ## Later, with real processes
 
 At 406a12ec we ran the drills `partition`, `link-cuts`, `forwarder-churn`, `site-return-kept`, `agent-restart` and `site-loss`, each with seeds 1 to 6, at 0.3 of their load on two cores.
-All 36 passed, with their listed known issues allowed. That is a small sample at a light load, and no fix was built, so it does not show that the misses are gone.
+Of the 36, 35 held. Seed 2 of `partition` missed one reset, which the drill puts down to `KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime`. That is a small sample at a light load, and no fix was built, so it does not show that the misses are gone.
