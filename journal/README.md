@@ -561,6 +561,7 @@ Entries from before 0.5.0 use these names:
 - [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
 - [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
 - [A new firewall rule does not stop a container's open TCP connection](ban-misses-open-tcp.md) (0.5.1)
+- [A drain does not keep out a stranger who has seen the server's id](seen-server-id.md) (0.5.1)
 - [One claim token could end every match](owners-token.md) (0.5.1)
 - [Forged SYNs drew a minute of probes](probes-of-forged-syns.md) (0.5.1)
 - [A replay of a startup forwarder's datagram doubles nothing](replayed-passed-packets.md) (0.5.1)

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/fabric/wired_fabric.h"
+#include "tests/known_issue.h"
 
 namespace ff {
 namespace {
@@ -163,6 +164,19 @@ TEST_P(QuicIdsTest, AnIdOpensNoFlowOnAPortThatAnotherBackendHasClaimed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Places, QuicIdsTest, testing::Values(IdPlace::of_quic()),
+                         [](const auto&) { return "Quic"; });
+
+class KnownIssueServerIds : public ServerIdsTest {};
+
+TEST_P(KnownIssueServerIds, ADrainKeepsOutAStrangerWhoHasSeenTheId) {
+  ASSERT_TRUE(send(1, id_of(5)));
+  fabric_.agent(5)->set_backends({{.accepting = false}});
+  fabric_.run_for(300ms);
+  const bool got_in = send(2, id_of(5));
+  expect_known_issue("got in", [&] { EXPECT_FALSE(got_in) << "the stranger got in"; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Places, KnownIssueServerIds, testing::Values(IdPlace::of_quic()),
                          [](const auto&) { return "Quic"; });
 
 }  // namespace
