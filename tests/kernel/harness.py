@@ -65,6 +65,11 @@ def let_nodes_look() -> None:
     rest(0.7)
 
 
+def forget_neighbours(device: str) -> str:
+    """A script. One flush fails if Linux removes an entry that it has listed."""
+    return " || ".join([f"ip neighbour flush dev {device}"] * 3)
+
+
 def readable(sockets: list[socket.socket], patience_s: float) -> list[socket.socket]:
     """Like select(), in running time."""
     stopwatch = Stopwatch()

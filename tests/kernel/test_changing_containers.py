@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 from echo_matches import TOLD, Match, Player, answers, backend_target, claim, is_claimed, matches_lab
-from harness import ECHO_PORT, Lab, let_nodes_look, readable, wait_until
+from harness import ECHO_PORT, Lab, forget_neighbours, let_nodes_look, readable, wait_until
 from running_clock import Stopwatch
 from strict_host import HOST, TCP, UDP, V4, V6, exchange, flush_conntrack, nat_rules, restart_agent, shell
 
@@ -93,7 +93,7 @@ def test_a_masqueraded_flow_with_no_target_outlives_a_restart(lab: Lab) -> None:
     shell(lab, "nft add rule inet docker out ip daddr 172.17.0.27 masquerade")
 
     def join(kind: int) -> Player:
-        shell(lab, "ip neighbour flush dev docker0")
+        shell(lab, forget_neighbours("docker0"))
         player = Player(lab, kind, 7427)
         assert exchange(player.socket, b"join") == b"join"
         return player
@@ -201,12 +201,12 @@ def test_a_link_that_is_briefly_down_resets_nobody(lab: Lab, family: int, number
     change(
         match, "sysctl -q net.ipv4.neigh.eth0.retrans_time_ms=60000 net.ipv6.neigh.eth0.retrans_time_ms=60000"
     )
-    seek = f"ip neighbour flush dev eth0; echo >/dev/udp/{gateway}/9"
+    seek = f"{forget_neighbours('eth0')}; echo >/dev/udp/{gateway}/9"
     outage = f"""ip link set {match.link} down; sleep 0.3
         nsenter -t {match.server.pid} -n bash -c '{seek}'; ip link set {match.link} up"""
 
     def goes_on() -> bool:
-        change(match, "ip neighbour flush dev eth0")
+        change(match, forget_neighbours("eth0"))
         player = Player(lab, TCP, 7400 + number, family)
         if player.ask() != match.name:
             return False

@@ -8,7 +8,7 @@ from pathlib import Path
 from socket import AF_INET, AF_INET6
 
 import pytest
-from harness import Lab, let_nodes_look, wait_until
+from harness import Lab, forget_neighbours, let_nodes_look, wait_until
 from one_host import (
     HOST,
     SilenceError,
@@ -48,7 +48,7 @@ def shorten_waits_for_neighbours(lab: Lab) -> None:
     for family in ("ipv4", "ipv6"):
         timers = ["base_reachable_time_ms=300", "delay_first_probe_time=0", "retrans_time_ms=200"]
         shell(lab, HOST, "sysctl -q " + " ".join(f"net.{family}.neigh.eth1.{timer}" for timer in timers))
-    shell(lab, HOST, "ip neighbour flush dev eth1")
+    shell(lab, HOST, forget_neighbours("eth1"))
 
 
 @pytest.mark.parametrize("gateway", ["198.19.9.1", "inet6 fd09::1"], ids=["plain", "ipv6-next-hop"])

@@ -22,7 +22,7 @@ from one_host import (
     served_or_refused,
     shell,
 )
-from running_clock import Stopwatch, rest, turns
+from running_clock import Stopwatch, excused_s, rest, turns
 
 # An agent drops the datagrams for a container whose link has changed, until that has answered it twice.
 DOUBTED_FOR_S = 2
@@ -222,14 +222,16 @@ def test_it_is_noticed_in_time_though_the_client_resends_seldom(lab: Lab) -> Non
         with lab.open(AF_INET, place=HOST) as listener:
             listener.bind(("", 7522))
             listener.listen()
+            stopwatch = Stopwatch()
             with (
                 lab.connect(AF_INET, port=7522) as client,
                 firewall(lab, HOST, "input", "tcp dport 7522 drop"),
             ):
-                due = time.monotonic() + 2
+                began = time.monotonic()
                 client.send(b"x")
-                if not select.select([client], [], [], 2)[0] or time.monotonic() > due:
-                    raise SilenceError
+                assert readable([client], 10)
+                ended = time.monotonic()
+                assert ended - began - excused_s(began, ended, stopwatch.stood_s) <= 2
     finally:
         shell(lab, "client", f"ip route delete {route}; sysctl -q net.ipv4.tcp_early_retrans=3")
 

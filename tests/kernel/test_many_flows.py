@@ -4,13 +4,13 @@ import collections
 import contextlib
 import socket
 import struct
-import time
 from collections.abc import Iterator
 from socket import AF_INET, SOCK_DGRAM
 
 import pytest
 from harness import Lab
 from one_host import HOST, one_host_lab
+from running_clock import Stopwatch
 
 
 @pytest.fixture(scope="module")
@@ -37,7 +37,7 @@ def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_ri
         for host in range(3, 253)
     ]
     service, sources = (lab.vips[AF_INET], 7200), collections.Counter()
-    deadline = time.monotonic() + 150
+    stopwatch = Stopwatch()
     with contextlib.ExitStack() as stack:
         server = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM, place=HOST))
         crowd = lab.inside("client", lambda: [socket.socket(AF_INET, SOCK_DGRAM) for _ in range(560)])
@@ -51,7 +51,7 @@ def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_ri
         for player in [player for player in crowd for _ in range(3)] + crowd * 3:
             for source in from_each:
                 player.sendmsg([b"move"], source, 0, service)
-            assert time.monotonic() < deadline
+            assert stopwatch.running_s < 150
             with contextlib.suppress(TimeoutError):
                 for data, peer in receive_round(server, player.getsockname()[1], len(from_each)):
                     server.sendto(data, peer)

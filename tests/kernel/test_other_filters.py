@@ -7,7 +7,7 @@ from socket import AF_INET, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import ECHO_PORT, PROGRAM, TUN, Lab, read_greeting, wait_until
+from harness import ECHO_PORT, PROGRAM, TUN, Lab, forget_neighbours, read_greeting, wait_until
 from hooks import BPF_F_BEFORE, TCX, needs_tcx, passing_hooks, programs_at
 from one_host import (
     GIVE_A_CLASS,
@@ -85,7 +85,7 @@ def test_a_containers_first_player_is_served_behind_later_ingress_filters(lab: L
         shell(lab, HOST, f"tc filter add dev {device} ingress priority 60000 {GIVE_A_CLASS}")
     config = lab.backend(1, 0)["config"]
     lab.run(HOST, PROGRAM, "claim", 7002, "--ttl=0", f"--target=172.17.0.2:{ECHO_PORT}", "--config", config)
-    forget = "ip neighbour flush dev docker0"  # As for a new container, the first packet waits for ARP.
+    forget = forget_neighbours("docker0")  # As for a new container, the first packet waits for ARP.
     for _ in range(3):
         rest(0.5)
         shell(lab, HOST, forget)

@@ -9,7 +9,15 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
 import pytest
 from containers import start_container
-from harness import PROGRAM, SMALLEST_TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+from harness import (
+    PROGRAM,
+    SMALLEST_TOPOLOGY,
+    Lab,
+    assert_echoes,
+    forget_neighbours,
+    read_greeting,
+    wait_until,
+)
 from hooks import needs_tcx
 from one_host import (
     HOST,
@@ -47,7 +55,7 @@ def move_uplink(lab: Lab, script: str) -> None:
         ip address add {lab.backend(1, 0)["address"]}/16 dev up0; ip address add {own6} dev up0 nodad
         ip route add default via 198.18.0.1; ip route replace default via fd00::1""",
     )
-    shell(lab, "router", "ip neighbour flush dev sites")
+    shell(lab, "router", forget_neighbours("sites"))
 
 
 def test_players_packets_pass_the_nat_of_a_host_on_a_bridge(lab: Lab) -> None:
@@ -164,7 +172,7 @@ def test_one_of_the_agents_own_priority_is_overtaken(lab: Lab) -> None:
 
 def test_the_hosts_own_connections_never_come_from_the_anycast_address(lab: Lab) -> None:
     gateway = shell(lab, "router", "ip -6 -brief address show sites scope link").split()[2].split("/")[0]
-    script = f"""ip -6 address flush dev eth0 scope global; ip address add 2001:db8:200::5/128 dev lo
+    script = f"""ip -6 address flush dev eth0 scope global; ip address add 2001:db8:200::5/128 dev lo nodad
         ip -6 route replace default via {gateway} dev eth0"""
     shell(lab, HOST, script)
     for to in ("2001:db8:1::2", "2001:db8:200:1::9", "fd00::1"):

@@ -8,7 +8,16 @@ from collections.abc import Callable, Iterator
 
 import pytest
 from containers import add_container
-from harness import TRIAL, Lab, is_answered, let_nodes_look, read_greeting, readable, wait_until
+from harness import (
+    TRIAL,
+    Lab,
+    forget_neighbours,
+    is_answered,
+    let_nodes_look,
+    read_greeting,
+    readable,
+    wait_until,
+)
 from running_clock import Stopwatch, rest, running_time
 from strict_host import (
     HOST,
@@ -42,8 +51,7 @@ def open_players(lab: Lab) -> Iterator[list[socket.socket]]:
 @contextlib.contextmanager
 def link_away(lab: Lab, is_noticed: bool = True) -> Iterator[None]:
     """The host forgets its neighbours when a bridge loses its last port, but not beside another container."""
-    forget = "ip neighbour flush dev docker0"  # It fails if Linux has removed an entry that it has listed.
-    shell(lab, "ip link set box nomaster" + f"; {forget} || {forget} || {forget}" * is_noticed)
+    shell(lab, "ip link set box nomaster" + f"; {forget_neighbours('docker0')}" * is_noticed)
     try:
         yield
     finally:
