@@ -24,7 +24,7 @@ constexpr std::string_view kRouter = R"(
 // A client may bind any address of 203.0.113.0/24.
 constexpr std::string_view kClient = R"(
   ip address add 203.0.113.2/24 dev lo
-  ip address add 2001:db8:1::2/128 dev lo
+  ip address add 2001:db8:1::2/128 dev lo nodad
   ip link add nat up type veth peer name outer netns {nat_router}
   ip address add 192.0.2.1/24 dev nat
   ip address add 2001:db8:2::1/64 dev nat)";

@@ -1,6 +1,7 @@
 """UDP servers behind a game host's NAT, which speak first when it has forgotten their flows."""
 
 import contextlib
+import itertools
 import os
 import socket
 import subprocess
@@ -195,8 +196,12 @@ def test_another_sender_to_the_same_player_is_not_taken_for_its_server(
         assert server.recvfrom(100) == (b"move", player)
 
 
-def change_second_address(lab: Lab, verb: str) -> None:
-    command = ["ip", "address", verb, "172.17.0.3/24", "dev", "eth0"]
+# An agent drops the datagrams for an address that has been silent, until it has answered again.
+unused_addresses = (f"172.17.0.{number}" for number in itertools.count(3))
+
+
+def change_second_address(lab: Lab, verb: str, address: str) -> None:
+    command = ["ip", "address", verb, f"{address}/24", "dev", "eth0"]
     lab.inside(BOX, lambda: subprocess.run(command, check=True))
 
 
@@ -204,18 +209,19 @@ def change_second_address(lab: Lab, verb: str) -> None:
 def moved_server(lab: Lab, way: str) -> Iterator[Session]:
     """As at a container's restart, it has a new address and NAT a new rule. Its player has gone on."""
     published, _, port = WAYS[way]
+    address = next(unused_addresses)
     with session(lab, V4, way) as one, lab.open(V4, UDP, place=BOX) as server:
         one.server.close()
-        change_second_address(lab, "add")
-        chain = f"type nat hook prerouting priority -110; udp dport {published} dnat to 172.17.0.3:{port};"
+        change_second_address(lab, "add", address)
+        chain = f"type nat hook prerouting priority -110; udp dport {published} dnat to {address}:{port};"
         shell(lab, f"nft 'table ip moved {{ chain c {{ {chain} }}; }}'")
         try:
-            server.bind(("172.17.0.3", port))
+            server.bind((address, port))
             flush_conntrack(lab)
             yield Session(server, one.udp, one.player)
         finally:
             shell(lab, "nft delete table ip moved")
-            change_second_address(lab, "delete")
+            change_second_address(lab, "delete", address)
 
 
 def test_a_server_that_has_come_back_at_another_address_can_speak_first(lab: Lab) -> None:
