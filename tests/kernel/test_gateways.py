@@ -188,5 +188,8 @@ def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab
         assert stopwatch.running_s <= 2
     assert "eth1 has no carrier" in fault(lab)
     shell(lab, "router", "ip link set second up")
+    # The host may close again until then. See journal/gateway-after-carrier.md.
+    wait_until(lambda: not shell(lab, HOST, "ip neighbour show dev eth1 nud incomplete"), "no search is left")
+    let_nodes_look()
     wait_until(lambda: fault(lab) == "", "the fault ends")
     assert_served(lab, [AF_INET])
