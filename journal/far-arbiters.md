@@ -13,4 +13,6 @@ An arbiter that has never answered is still passed over, since 0.5.0 skips the q
 
 **What is left.** The arbiter is one node, and may die between two flows, before the host's notice has come. Only a quorum's vote on each address would cover that.
 
+**A failed attempt at the refusals beside a far arbiter.** With the bound of 175 ms restored, addresses had two hosts at all four distances of `FarSitesWithAffinity`, which is the worse harm. A test at 280 ms, with 40 UDP flows opened as a site dies, showed no refusal.
+
 **Tests.** `FarSitesWithAffinity.*`, of which the first was an expected failure, `LostNotices.*`, and `KnownIssueAffinity.*` for what is left.
