@@ -561,6 +561,10 @@ Entries from before 0.5.0 use these names:
 - [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
 - [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
 - [A new firewall rule does not stop a container's open TCP connection](ban-misses-open-tcp.md) (0.5.1)
+- [Members that join an etcd after `--force-new-cluster` can differ from it](regrown-etcd.md) (0.5.1)
+- [The kernel's tests failed by chance](kernel-flakes.md) (0.5.1)
+- [A host closes again just after its carrier returns](gateway-after-carrier.md) (0.5.1)
+- [Newcomers to a claimed port were refused while its agent restarted](claimants-restart.md) (0.5.1)
 - [A drain does not keep out a stranger who has seen the server's id](seen-server-id.md) (0.5.1)
 - [One claim token could end every match](owners-token.md) (0.5.1)
 - [Forged SYNs drew a minute of probes](probes-of-forged-syns.md) (0.5.1)

@@ -46,9 +46,9 @@ bool is_placed_nearby(const Node& node, const Flow& flow) {
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
   const std::optional<ServiceId> service = node.services.find(key.flow);
   if (!service) return NodeId::kNone;
-  // A drain does not keep players from a match that has its port.
+  // A drain does not keep players from a match that has its port, and they wait for an agent that restarts.
   if (const NodeId owner = owner_of(node, {*service, key.flow.service.port}); owner != NodeId::kNone)
-    return node.peers.alive(owner) ? owner : NodeId::kNone;
+    return node.peers.health(owner) != Health::kDead ? owner : NodeId::kNone;
   if (node.settings.services[*service].placement == Placement::kClaimed) return NodeId::kNone;
   const auto accepts = [&](NodeId host) { return node.peers.accepts(host, *service); };
   if (known != NodeId::kNone && accepts(known)) return known;
