@@ -561,6 +561,8 @@ Entries from before 0.5.0 use these names:
 - [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
 - [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
 - [A new firewall rule does not stop a container's open TCP connection](ban-misses-open-tcp.md) (0.5.1)
+- [Very long datagrams with IP options are lost](long-datagrams-with-options.md) (0.5.1)
+- [Ten of 20,000 seeds break a promise with no known issue to blame](untraced-seeds.md) (0.5.1)
 - [Members that join an etcd after `--force-new-cluster` can differ from it](regrown-etcd.md) (0.5.1)
 - [The kernel's tests failed by chance](kernel-flakes.md) (0.5.1)
 - [A host closes again just after its carrier returns](gateway-after-carrier.md) (0.5.1)

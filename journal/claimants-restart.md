@@ -8,4 +8,6 @@
 
 **Cost.** If the host has really died, its newcomers are refused at the verdict or at their deadline, and no longer at once.
 
-**Tests.** `ASilentClaimant.*`.
+**What is left.** In the simulator, 6 of 24 newcomers still do not get in during a pause of 700 ms. All six use TCP, and the cause is not traced.
+
+**Tests.** `ASilentClaimant.*`, and `KnownIssueAbsentClaimant.*` for what is left.

@@ -57,6 +57,23 @@ TEST(Claims, APortGoesToItsHostAloneAndIsRefusedOnceThatIsDead) {
   for (const Client* client : late) EXPECT_EQ(client->connection().end, End::kRefused);
 }
 
+TEST(KnownIssueAbsentClaimant, AllItsNewcomersWaitForIt) {
+  Stage stage(plan_with({2, 2, 2}));
+  stage.connect();
+  Process& host = *stage.hosts_of(1).front();
+  stage.world.etcd.claim({0, kGamePort}, host.node().id);
+  stage.run_for(300ms);
+  host.pause();
+  stage.run_for(450ms);
+  const std::vector<Client*> clients = stage.players.connect_newcomers(24);
+  stage.run_for(250ms);
+  host.resume();
+  stage.run_for(2s);
+  const auto failed =
+      std::ranges::count_if(clients, [](Client* one) { return !one->connection().established; });
+  expect_known_issue("did not get in", [&] { EXPECT_EQ(failed, 0) << "newcomers did not get in"; });
+}
+
 // Such a claim has been confirmed. The second run has no other host that takes players.
 TEST(Claims, ASiteThatHasNotReadAClaimSendsItsPlayersToTheClaimantAllTheSame) {
   for (const uint32_t weight : {100, 0}) {
