@@ -5,7 +5,7 @@ namespace: flowfabric
 images:
   - name: flowfabric
     newName: localhost/flowfabric
-    newTag: 0.5.1
+    newTag: 0.6.0
 
 resources:
   - namespace.yaml
