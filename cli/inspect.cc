@@ -1,10 +1,12 @@
 // `status` and `flow`: the commands that only look.
 #include <fmt/format.h>
 
+#include <future>
 #include <thread>
 
 #include "commands.h"
 #include "control/claim_request.h"
+#include "control/etcd/member_revisions.h"
 #include "control/operate/flow_search.h"
 #include "control/operate/reports.h"
 #include "control/operate/safety.h"
@@ -60,12 +62,15 @@ Survey settled_survey(Session& session) {
 }
 
 void show_status(Session& session) {
+  // Beside the survey, so that a dark member adds no wait.
+  auto behind = std::async(std::launch::async, etcd::members_behind, session.config.etcd);
   Survey survey = settled_survey(session);
   if (survey.revision != Revision::kNone) {
     survey.etcd_alarm = session.operations.etcd_alarm();
     survey.etcd_machines = session.operations.client().cluster().machines;
   }
   session.surveyor.ask_live_hosts(survey);
+  survey.etcd_members_behind = behind.get();
   const json report = fabric_report(survey);
   session.options.json ? print_json(report) : print_status(report, session.config.settings);
   if (report["has_quorum"] != true) throw CLI::RuntimeError(kFailed);
@@ -86,7 +91,7 @@ void check_ready(Session& session, const ReadyOptions& options) {
   if (options.must_be_own && status.value("pid_namespace", "") != pid_namespace())
     throw std::runtime_error("the node runs in another container");
   if (!options.need_only_answer && status["ready"] != true)
-    throw std::runtime_error(fmt::format("the node is not ready. {}", status.value("fault", "")));
+    throw std::runtime_error(fmt::format("the node is not ready: {}", status.value("why_not_ready", "")));
   session.report_unconfirmed("ready", {{"ready", true}});
 }
 

@@ -55,7 +55,8 @@ void add_init(CLI::App& app) {
   init->add_option("--address", arguments->starter.service_addresses, "An anycast address; may be repeated")
       ->allow_extra_args(false);
   init->add_option("--etcd", arguments->starter.etcd,
-                   "The https URL of an etcd member; may be repeated (default: one beside each forwarder)")
+                   "The https URL of an etcd member; may be repeated (default: one beside each of the first "
+                   "three or five forwarders)")
       ->allow_extra_args(false);
   init->add_option("--copies", arguments->starter.copies,
                    "How many sites record each connection (default: every site, up to 7)")

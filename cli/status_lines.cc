@@ -53,6 +53,12 @@ void print_status_lines(const json& report) {
     fmt::print("{} does not follow etcd, so no change reaches it.\n", cell_text(name));
   if (const json& weakness = report["etcd_depends_on"]; !weakness.is_null())
     fmt::print("etcd would lose its majority with {}.\n", cell_text(weakness));
+  if (const std::vector<std::string> urls = report["etcd_members_behind"]; !urls.empty()) {
+    fmt::print(
+        "etcd's members differ: {} lack writes that another has. Empty them all, and run `flowfabric etcd "
+        "rebuild`.\n",
+        fmt::join(urls, ", "));
+  }
   print_crowded_tables(report["crowded_tables"]);
   fmt::print("Can lose a site now: {}{}.\n",
              report["can_lose_a_site"].is_null() ? "not known" : cell_text(report["can_lose_a_site"]),

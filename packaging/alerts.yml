@@ -22,6 +22,13 @@ groups:
         annotations:
           summary: The loss of one more site would stop new connections.
 
+      - alert: FlowfabricCannotLoseSite
+        expr: max by (site) (flowfabric_can_lose_site) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The fabric cannot lose site {{ $labels.site }}. `flowfabric status` says why.
+
       - alert: FlowfabricSiteDark
         expr: avg by (peer) (flowfabric_site_dead) > 0.5
         labels: {severity: page}

@@ -1,6 +1,20 @@
 # `promtool test rules`: three sites lose one site and then another, and a table fills.
 rule_files: [../../packaging/alerts.yml]
 tests:
+  # One forwarder is cut off throughout. Then the only backends that are left are in site b.
+  - interval: 1m
+    input_series:
+      - {series: 'flowfabric_can_lose_site{instance="cut", site="a"}', values: 0x20}
+      - {series: 'flowfabric_can_lose_site{instance="cut", site="b"}', values: 0x20}
+      - {series: 'flowfabric_can_lose_site{instance="f", site="a"}', values: 1x20}
+      - {series: 'flowfabric_can_lose_site{instance="f", site="b"}', values: 1x9 0x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: FlowfabricCannotLoseSite}
+      - eval_time: 19m
+        alertname: FlowfabricCannotLoseSite
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: b}
+            exp_annotations: {summary: The fabric cannot lose site b. `flowfabric status` says why.}
   # A panel is short of votes, though most sites live.
   - interval: 1m
     input_series:

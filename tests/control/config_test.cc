@@ -279,5 +279,13 @@ TEST_F(ConfigTest, InitOverwritesNothingAndLeavesNothingInvalid) {
   EXPECT_EQ(config.etcd.cert_file, folder / "new/node.pem");
 }
 
+TEST(StarterEtcdTest, HasThreeOrFiveMembersHoweverManySitesThereAre) {
+  for (const auto& [sites, members] : {std::pair{1, 1U}, {3, 3U}, {4, 3U}, {5, 5U}, {16, 5U}}) {
+    Starter starter;
+    for (int site = 0; site < sites; ++site) starter.sites.push_back({"s", IpAddress::v4(site + 1), {}});
+    EXPECT_EQ(starter.etcd_urls().size(), members) << sites;
+  }
+}
+
 }  // namespace
 }  // namespace ff::test

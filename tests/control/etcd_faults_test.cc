@@ -5,6 +5,7 @@
 
 #include "control/claim_book.h"
 #include "control/config/key_file.h"
+#include "control/etcd/member_revisions.h"
 #include "control/operate/etcd_files.h"
 #include "control/registry/identity_file.h"
 #include "control/registry/rebuild.h"
@@ -793,6 +794,41 @@ TEST_F(ResizedTest, ACommandPassesByAMemberThatWasForcedApartAndDoesNotListItsPe
     EXPECT_TRUE(others.run(etcd::Txn().read(key)).find(key).exists()) << closes;
     others.run(etcd::Txn().erase(key));
   }
+}
+
+TEST_F(ResizedTest, AMemberThatLacksTheForcedOnesWritesIsFound) {
+  etcd::Client first({{cluster.urls()[0]}}, 60s);
+  first.run(etcd::Txn().put("/another/user", ""));
+  // Its database gets the write within 100 ms, but its log never says that the write was committed.
+  std::this_thread::sleep_for(2s);
+  for (size_t member = cluster.urls().size(); member-- > 0;) cluster.crash(member);
+  cluster.start(0, {"--force-new-cluster"});
+  first.run(etcd::Txn().read("ready"));
+  cluster.add_the_second();
+  const EtcdRevision second =
+      etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().read("ready")).revision;
+  // An election meanwhile would have completed the log.
+  const bool lacks_it = second < first.run(etcd::Txn().read("ready")).revision;
+  EXPECT_TRUE(eventually([&] {
+    return etcd::members_behind({cluster.urls()}) == std::vector(lacks_it ? 1 : 0, cluster.urls()[1]);
+  }));
+}
+
+TEST_F(ThreeMembersTest, AMemberThatWasForcedApartLacksLaterWrites) {
+  run(etcd::Txn().read("ready"));
+  cluster.force_the_first_apart();
+  etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().put("/another/user", ""));
+  EXPECT_TRUE(
+      eventually([&] { return etcd::members_behind({cluster.urls()}) == std::vector{cluster.urls()[0]}; }));
+}
+
+TEST_F(ThreeMembersTest, NoMemberOfABusyClusterIsTakenToLackWrites) {
+  run(etcd::Txn().read("ready"));
+  const std::jthread writer([&](const std::stop_token& stop) {
+    etcd::Client client({cluster.urls()}, 60s);
+    while (!stop.stop_requested()) client.run(etcd::Txn().put("/another/user", ""));
+  });
+  for (int look = 0; look < 30; ++look) EXPECT_THAT(etcd::members_behind({cluster.urls()}), ElementsAre());
 }
 
 TEST_F(ResizedTest, ANodeThatJoinedOneMemberOutlivesTheLossOfTheGrownCluster) {

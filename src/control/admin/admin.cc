@@ -1,6 +1,7 @@
 #include "control/admin/admin.h"
 
 #include "control/admin/busiest.h"
+#include "control/admin/own_verdicts.h"
 #include "control/admin/status_page.h"
 #include "control/claim_request.h"
 #include "io/clock.h"
@@ -26,7 +27,9 @@ AdminResponse page_response(const json& status) {
 }
 
 AdminResponse ready_response(const json& status) {
-  return status["ready"] ? AdminResponse{200, "ready\n"} : AdminResponse{503, "not ready\n"};
+  return status["ready"]
+             ? AdminResponse{200, "ready\n"}
+             : AdminResponse{503, "not ready\n" + status["why_not_ready"].get<std::string>() + "\n"};
 }
 
 AdminResponse server_id_response(const json& status, const std::string& name) {
@@ -98,18 +101,20 @@ void Admin::answer(const Inspector& inspector) {
   if (!questions.empty()) background_.post([done = std::move(questions)] {});
 }
 
-void Admin::with_status(std::function<void(const json&)> use) {
-  ask([this, use = std::move(use)](const Inspector& inspector) {
-    background_.post(
-        [this, use, machine = inspector.status(), control = inspector.control(), at = clock_now()] {
-          json status = std::visit([&](const auto& one) { return status_json(one, control); }, machine);
-          events_.observe(status, control.registry.membership, clock_now());
-          host_names_.observe(control.registry.membership);
-          status["events"] = events_.to_json(clock_now());
-          status["clock_us"] = at.time_since_epoch() / 1us;
-          status["pid_namespace"] = pid_namespace();
-          use(status);
-        });
+void Admin::with_status(std::function<void(const json&)> use, bool with_verdicts) {
+  ask([this, use = std::move(use), with_verdicts](const Inspector& inspector) {
+    background_.post([this, use, with_verdicts, machine = inspector.status(), control = inspector.control(),
+                      at = clock_now()] {
+      json status = std::visit([&](const auto& one) { return status_json(one, control); }, machine);
+      events_.observe(status, control.registry.membership, clock_now());
+      host_names_.observe(control.registry.membership);
+      status["events"] = events_.to_json(clock_now());
+      status["clock_us"] = at.time_since_epoch() / 1us;
+      status["pid_namespace"] = pid_namespace();
+      if (with_verdicts && status.contains("sites"))
+        status["can_lose_site"] = can_lose_each_site(status, control);
+      use(status);
+    });
   });
 }
 
@@ -154,7 +159,8 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
                                                                             {"/ready", ready_response}};
   if (const auto view = kViews.find(request.path); view != kViews.end()) {
     with_status(
-        [reply = std::move(reply), render = view->second](const json& status) { reply(render(status)); });
+        [reply = std::move(reply), render = view->second](const json& status) { reply(render(status)); },
+        request.path == "/metrics");
   } else if (request.path == "/flow") {
     serve_flow(request, std::move(reply));
   } else if (request.path == "/busiest" && claims_) {

@@ -37,7 +37,7 @@ class Admin {
   using Question = std::function<void(const Inspector&)>;
 
   void ask(Question question);
-  void with_status(std::function<void(const nlohmann::json&)> use);
+  void with_status(std::function<void(const nlohmann::json&)> use, bool with_verdicts = false);
   void route(const AdminRequest& request, AdminServer::Reply reply);
   void serve_flow(const AdminRequest& request, AdminServer::Reply reply);
   void serve_endings(const AdminRequest& request, AdminServer::Reply reply);

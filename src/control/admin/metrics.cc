@@ -138,6 +138,12 @@ std::string metrics_text(const json& status) {
   }
   add_counters(status["counters"], families);
   if (status.contains("sites")) add_sites(status["sites"], families);
+  if (status.contains("can_lose_site")) {
+    families.begin("can_lose_site",
+                   "The fabric would go on serving without the site, by the rule of `status`.");
+    for (const auto& [site, verdict] : status["can_lose_site"].items())
+      families.add(verdict, {{"site", site}});
+  }
   if (status.contains("backends")) add_backends(status["backends"], families);
   if (status.contains("traffic")) add_traffic(status["traffic"], families);
   return families.text();

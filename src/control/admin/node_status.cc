@@ -167,6 +167,26 @@ json awaited_hosts(const ForwarderStatus& status, const ControlStatus& control) 
   return names;
 }
 
+// Both are empty if the node is ready.
+std::string why_not_ready(const ForwarderStatus& status, const ControlStatus& control) {
+  if (std::min(status.announcement, control.in_force) == Announcement::kPreferred) return "";
+  if (!status.fault.empty()) return status.fault;
+  if (status.announcement == Announcement::kPreferred) return "its route has not been announced yet";
+  if (control.registry.draining) return "it is drained";
+  if (status.announcement == Announcement::kWithdrawn) return "it is stopping, or has been replaced";
+  if (status.relieved) return "it is short of CPU, and has lowered its route";
+  return "it has lowered its route, because it is not in touch with the other nodes or cannot keep up with "
+         "them";
+}
+
+std::string why_not_ready(const AgentStatus& status, const ControlStatus& control) {
+  if (!status.fault.empty()) return status.fault;
+  if (control.registry.misfit)
+    return "a service in its file differs from the fabric's, so it takes no new players";
+  if (!status.in_touch) return "no forwarder that watches this host answers its heartbeats";
+  return status.gate_is_shut ? "most sites have yet to read its registration" : "";
+}
+
 }  // namespace
 
 json status_json(const ForwarderStatus& status, const ControlStatus& control) {
@@ -183,6 +203,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
   }
   const Announcement announcement = std::min(status.announcement, control.in_force);
   result.update({{"ready", announcement == Announcement::kPreferred},
+                 {"why_not_ready", why_not_ready(status, control)},
                  {"draining", control.registry.draining},
                  {"announcement", announcement_name(announcement)},
                  {"first_thread", control.config->forwarder_number - control.config->thread},
@@ -244,8 +265,9 @@ json status_json(const AgentStatus& status, const ControlStatus& control) {
   }
   json result = common_json(status.self, status.counters, control);
   result.update(table_json(status.table));
-  const bool is_fit = !status.gate_is_shut && !control.registry.misfit && status.fault.empty();
-  result.update({{"ready", status.in_touch && is_fit},
+  const std::string hindrance = why_not_ready(status, control);
+  result.update({{"ready", hindrance.empty()},
+                 {"why_not_ready", hindrance},
                  {"fault", status.fault},
                  {"draining", all_draining || control.is_cordoned},
                  {"in_touch", status.in_touch},

@@ -175,7 +175,7 @@ std::string headline(const json& status) {
   std::string html = fmt::format("<h1>{} {}: {}</h1><small>flowfabric {}, membership revision {}</small>",
                                  text(status["role"]), text(status["name"]), state, text(status["version"]),
                                  text(status["revision"]));
-  for (const char* problem : {"fault", "etcd_trouble", "reload_refusal", "service_difference"}) {
+  for (const char* problem : {"why_not_ready", "etcd_trouble", "reload_refusal", "service_difference"}) {
     if (!status.value(problem, "").empty()) html += fmt::format("<p>{}</p>", marked("warn", status[problem]));
   }
   if (const std::vector<std::string> peers = status.value("broken_paths", json::array()); !peers.empty())

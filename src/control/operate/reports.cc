@@ -39,10 +39,17 @@ json recorded_part(const SurveyedSite& site) {
           {"votes", sum_over_forwarders(site, "votes")}};
 }
 
+// Null if that is not known. Without etcd, only an objection proves something.
+json verdict_of(const Survey& survey, const Objection& objection) {
+  const bool is_known = !survey.view.is_null() && (objection || survey.revision != Revision::kNone);
+  return is_known ? json(!objection) : json();
+}
+
 json site_report(const Survey& survey, SiteId id) {
   const json seen = id < field(survey.view, "sites").size() ? survey.view["sites"][id] : json();
   json report{{"name", survey.sites[id].name},
-              {"voting", seen.is_null() ? json() : json(is_voting(survey, id))}};
+              {"voting", seen.is_null() ? json() : json(is_voting(survey, id))},
+              {"can_lose", verdict_of(survey, against_losing_site(survey, id))}};
   for (const char* name : {"health", "settled", "forwarders", "hosts", "draining", "servers_draining",
                            "forwarders_draining", "backends", "seats", "seats_caught_up", "votes"}) {
     report[name] = field(seen, name);
@@ -133,15 +140,16 @@ json fabric_report(const Survey& survey) {
     sites.back()["standing"] = one.standing;
   }
   const Objection objection = against_losing_a_site(survey);
-  const bool is_known = !survey.view.is_null() && (objection || survey.revision != Revision::kNone);
+  const json verdict = verdict_of(survey, objection);
   const Objection reason =
-      is_known || objection ? objection : "etcd does not answer, so the drains are not known";
+      objection || !verdict.is_null() ? objection : "etcd does not answer, so the drains are not known";
   const std::optional<std::string> weakness = weakness_of_etcd(survey);
   const auto if_seen = [&](const json& value) { return survey.view.is_null() ? json() : value; };
   return {{"sites", sites},
           {"etcd_reachable", survey.revision != Revision::kNone && survey.etcd_alarm.empty()},
           {"forwarders_without_etcd", forwarders_without_etcd(survey)},
           {"etcd_depends_on", weakness ? json(*weakness) : json()},
+          {"etcd_members_behind", survey.etcd_members_behind},
           {"seen_by", field(survey.view, "name")},
           {"roll", survey.roll().size()},
           {"panels_in_place", field(survey.view, "panels_in_place")},
@@ -155,7 +163,7 @@ json fabric_report(const Survey& survey) {
           {"broken_paths", broken_paths(survey)},
           {"awaited_hosts", awaited_hosts(survey)},
           {"crowded_tables", crowded_tables(survey)},
-          {"can_lose_a_site", is_known ? json(!objection) : json()},
+          {"can_lose_a_site", verdict},
           {"reason", reason ? json(*reason) : json()}};
 }
 

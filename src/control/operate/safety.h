@@ -16,6 +16,7 @@ bool has_quorum(const Survey& survey);
 // To the sudden loss of any one site. Without etcd only the votes are known, so the lack of one proves
 // little.
 Objection against_losing_a_site(const Survey& survey);
+Objection against_losing_site(const Survey& survey, SiteId site);
 
 // With no `forwarder`, the change is to all of the site's.
 Objection against_draining(const Survey& survey, SiteId site, std::optional<uint16_t> forwarder);

@@ -58,9 +58,10 @@ bool seen_closed(const Survey& survey, const SurveyedHost& host, ServiceId servi
 }
 
 // etcd knows nothing of health. A forwarder knows it by service, and the host's own agent by backend.
-bool known_to_fail(const Survey& survey, const SurveyedHost& host, const BackendRecord& backend) {
+bool known_to_fail(const Survey& survey, const SurveyedHost& host, bool is_shut,
+                   const BackendRecord& backend) {
   // A weight of 0 closes the service too, but not to claims.
-  const bool may_take_claims = backend.weight == 0 && !is_listed(survey, "shut_hosts", host.record.node);
+  const bool may_take_claims = backend.weight == 0 && !is_shut;
   if (!may_take_claims && seen_closed(survey, host, backend.service)) return true;
   if (!host.status.contains("backends")) return false;
   return std::ranges::any_of(host.status["backends"], [&](const nlohmann::json& one) {
@@ -172,12 +173,15 @@ std::map<std::pair<ServiceId, bool>, Supply> supplies_after(const Survey& survey
   };
   std::ranges::for_each(survey.once_served, launched);
   const ExitsLeft exits(survey, loss);
+  const auto dead = nodes_listed(survey.view, "dead_nodes");
+  const auto shut = nodes_listed(survey.view, "shut_hosts");
   const auto count = [&](Supply& supply, const SurveyedHost& host, const BackendRecord& backend) {
     // A site is dead when its forwarders are, and its hosts may then serve through the others.
-    if (backend.draining || is_dead(survey, host.record.node)) return;
+    if (backend.draining || dead.contains(host.record.node.id)) return;
     if (takes_backend(loss, host.record, backend)) {
       supply.shrinks = true;
-    } else if (may_be_alive(survey, host.record.node.site) && !known_to_fail(survey, host, backend) &&
+    } else if (may_be_alive(survey, host.record.node.site) &&
+               !known_to_fail(survey, host, shut.contains(host.record.node.id), backend) &&
                exits.serve(host.record)) {
       supply.left.push_back(&host.record);
     }
@@ -198,12 +202,10 @@ std::map<std::pair<ServiceId, bool>, Supply> supplies_after(const Survey& survey
 }
 
 std::string lack_of_backends(const Survey& survey, const Loss& loss, ServiceId service, bool is_caused) {
-  if (!is_caused) {
-    return fmt::format("no backend takes the new connections of {}",
-                       service < survey.services.size() ? survey.services[service].name : "a service");
-  }
+  const std::string name = service < survey.services.size() ? survey.services[service].name : "a service";
+  if (!is_caused) return fmt::format("no backend takes the new connections of {}", name);
   return loss.kind == Loss::Kind::kSite
-             ? fmt::format("all of a service's backends are in {}", survey.sites[loss.site].name)
+             ? fmt::format("all of {}'s backends are in {}", name, survey.sites[loss.site].name)
              : "no other backend would take the service's new connections";
 }
 

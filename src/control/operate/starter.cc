@@ -178,9 +178,11 @@ std::vector<std::string> Starter::etcd_urls() const {
   constexpr uint16_t kEtcdPort = 2379;
   if (!etcd.empty()) return etcd;
   if (sites.empty()) return {fmt::format("http://127.0.0.1:{}", kEtcdPort)};
+  // More members only slow each write down, and a fourth lets etcd outlive no more losses than three do.
+  const size_t members = sites.size() >= 5 ? 5 : std::min<size_t>(sites.size(), 3);
   std::vector<std::string> urls;
-  urls.reserve(sites.size());
-  for (const StarterSite& site : sites)
+  urls.reserve(members);
+  for (const StarterSite& site : std::span(sites).first(members))
     urls.push_back("https://" + Endpoint{site.forwarder, kEtcdPort}.to_string());
   return urls;
 }

@@ -22,10 +22,8 @@ std::pair<ptrdiff_t, uint64_t> knowledge_of(const json& status) {
 // Forgets what each has said before.
 template <typename Node>
 std::vector<Node*> live_nodes(Survey& survey, std::vector<Node> SurveyedSite::* kind, const json& view) {
-  std::set<NodeId> silent;
-  for (const char* list : {"suspect_nodes", "dead_nodes"}) {
-    if (view.contains(list)) silent.merge(view[list].get<std::set<NodeId>>());
-  }
+  absl::flat_hash_set<NodeId> silent = nodes_listed(view, "suspect_nodes");
+  silent.merge(nodes_listed(view, "dead_nodes"));
   std::vector<Node*> live;
   for (SurveyedSite& site : survey.sites) {
     for (Node& node : site.*kind) {
@@ -79,38 +77,50 @@ bool has_health(const Survey& survey, SiteId site, const char* health) {
          survey.view["sites"][site]["health"] == health;
 }
 
+absl::flat_hash_set<NodeId> nodes_listed(const json& view, const char* list) {
+  const auto nodes = view.contains(list) ? view[list].get<std::vector<NodeId>>() : std::vector<NodeId>();
+  return {nodes.begin(), nodes.end()};
+}
+
 bool is_listed(const Survey& survey, const char* list, const NodeInfo& node) {
-  if (!survey.view.contains(list)) return false;
-  return std::ranges::count(survey.view[list].get<std::vector<NodeId>>(), node.id) > 0;
+  return nodes_listed(survey.view, list).contains(node.id);
 }
 
 bool is_dead(const Survey& survey, const NodeInfo& node) { return is_listed(survey, "dead_nodes", node); }
 
-Survey Surveyor::read(Operator& operations) const {
-  const auto [mirror, membership, services, once_served] = operations.read_fabric();
-  const auto reachable = [this](const std::optional<Endpoint>& admin, const NodeInfo& node) {
-    return admin_seen_from(config_.node.site, admin, node);
-  };
+Survey survey_of(const std::shared_ptr<const Membership>& membership, const Marks& marks,
+                 std::vector<Service> services) {
   Survey survey{.revision = membership->revision,
-                .read_at = mirror.etcd_revision(),
                 .membership = membership,
-                .services = services,
-                .once_served = once_served};
+                .services = std::move(services),
+                .once_served = marks.once_served};
   for (const SiteMembers& members : membership->sites) {
     const auto id = static_cast<SiteId>(survey.sites.size());
-    const Drains& drains = mirror.drains(id);
+    const Drains& drains = marks.drains[id];
     SurveyedSite site{.name = membership->site_record.names[id],
                       .draining = drains.site,
-                      .servers_draining = mirror.servers_drained(id),
+                      .servers_draining = marks.servers_drained.has(id),
                       .seating = members.seating,
                       .standing = std::string(membership->site_record.standing(id))};
-    for (const ForwarderRecord& one : *members.forwarders) {
-      site.forwarders.push_back({one, drains.covers(one.number), reachable(mirror.admin_of(one), one.node)});
-    }
-    for (const HostRecord& one : *members.hosts)
-      site.hosts.push_back({one, reachable(mirror.admin_of(one), one.node)});
+    for (const ForwarderRecord& one : *members.forwarders)
+      site.forwarders.push_back({one, drains.covers(one.number)});
+    for (const HostRecord& one : *members.hosts) site.hosts.push_back({one});
     std::ranges::sort(site.hosts, {}, [](const SurveyedHost& host) { return host.record.name; });
     survey.sites.push_back(std::move(site));
+  }
+  return survey;
+}
+
+Survey Surveyor::read(Operator& operations) const {
+  const Operator::Fabric fabric = operations.read_fabric();
+  Survey survey = survey_of(fabric.membership, fabric.mirror.marks(), fabric.services);
+  survey.read_at = fabric.mirror.etcd_revision();
+  const auto find_admin = [&](auto& one) {
+    one.admin = admin_seen_from(config_.node.site, fabric.mirror.admin_of(one.record), one.record.node);
+  };
+  for (SurveyedSite& site : survey.sites) {
+    std::ranges::for_each(site.forwarders, find_admin);
+    std::ranges::for_each(site.hosts, find_admin);
   }
   return survey;
 }

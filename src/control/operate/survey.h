@@ -1,6 +1,8 @@
 // What an operator's command can learn of a fabric: etcd's record, and the word of the nodes in reach.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "control/operate/admin_client.h"
 #include "control/registry/operator.h"
 
@@ -49,6 +51,7 @@ struct Survey {
   std::vector<Service> services{};                 // By number.
   std::set<ServiceId> once_served{};               // By a host that is no longer registered.
   std::vector<std::string> etcd_machines{};        // As in etcd::Cluster, if it was asked.
+  std::vector<std::string> etcd_members_behind{};  // As in etcd::members_behind, likewise.
 
   Roll roll() const {
     const auto is_on_it = [&](SiteId site) {
@@ -61,6 +64,11 @@ struct Survey {
   void recall(const Survey& earlier);
 };
 
+// What etcd knows. No node has been asked.
+Survey survey_of(const std::shared_ptr<const Membership>& membership, const Marks& marks,
+                 std::vector<Service> services);
+
+absl::flat_hash_set<NodeId> nodes_listed(const nlohmann::json& view, const char* list);
 // By the survey's view.
 bool has_health(const Survey& survey, SiteId site, const char* health);
 bool is_listed(const Survey& survey, const char* list, const NodeInfo& node);

@@ -94,6 +94,10 @@ void Mirror::apply(const etcd::Entry& change) {
     case KeySpace::Kind::kClosedTuples:
       with_closed_tuples_ = decode_hosts_of_closed_tuples(change);
       break;
+    case KeySpace::Kind::kOnceServed:
+      once_served_.erase(static_cast<ServiceId>(key.number));
+      if (change.exists()) once_served_.insert(static_cast<ServiceId>(key.number));
+      break;
     case KeySpace::Kind::kLastNumber:
       skips_revisions_ = true;
       if (change.exists()) note(decode_number(change));
@@ -164,6 +168,15 @@ std::shared_ptr<const Membership> Mirror::snapshot() {
   build_steering(*next, last_.get());
   last_ = std::move(next);
   return last_;
+}
+
+Marks Mirror::marks() const {
+  Marks marks{.once_served = once_served_};
+  for (SiteId site = 0; site < sites_.size(); ++site) {
+    marks.drains.push_back(sites_[site].drains);
+    marks.servers_drained.set(site, sites_[site].servers_drained);
+  }
+  return marks;
 }
 
 bool Mirror::is_claimed(SiteId site, uint16_t forwarder) const {

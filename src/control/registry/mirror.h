@@ -7,6 +7,13 @@
 
 namespace ff {
 
+// What bears on a change's safety, and is not in a membership.
+struct Marks {
+  std::vector<Drains> drains;  // By site.
+  SiteSet servers_drained;
+  std::set<ServiceId> once_served;  // By a host that is no longer registered.
+};
+
 class Mirror {
  public:
   explicit Mirror(const Config& config);
@@ -27,6 +34,7 @@ class Mirror {
   EtcdRevision etcd_revision() const { return etcd_revision_; }
   const Drains& drains(SiteId site) const { return sites_[site].drains; }
   bool servers_drained(SiteId site) const { return sites_[site].servers_drained; }
+  Marks marks() const;
   // The host's own, and its site's drain for each of `backends`.
   Overrides overrides(SiteId site, const std::string& host,
                       const std::vector<BackendRecord>& backends) const {
@@ -69,6 +77,7 @@ class Mirror {
   std::map<std::string, Block> blocks_;
   std::shared_ptr<Blocks> shared_blocks_;  // Null if they have changed since the last snapshot.
   std::set<NodeId> with_closed_tuples_;
+  std::set<ServiceId> once_served_;
   etcd::Entry services_;
   std::shared_ptr<const Membership> last_;
 };

@@ -67,7 +67,6 @@ class Operator {
     Mirror mirror;
     std::shared_ptr<const Membership> membership;
     std::vector<Service> services;
-    std::set<ServiceId> once_served;
   };
   // All that etcd holds but the claims, at one revision.
   Fabric read_fabric();

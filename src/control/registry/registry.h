@@ -26,7 +26,8 @@ class Registry {
     EtcdRevision rebuilt_at = EtcdRevision::kNone;
     bool draining = false;  // The operator has drained this forwarder or its site.
     SiteSet drained_sites;
-    Overrides overrides;  // An agent's own.
+    std::shared_ptr<const Marks> marks;  // Null until etcd has been read.
+    Overrides overrides;                 // An agent's own.
     std::map<std::string, Time> overridden_at;
     std::string refusal;                        // Why the node can never join.
     std::string trouble;                        // Why the membership may be out of date.
