@@ -510,6 +510,8 @@ Entries from before 0.5.0 use these names:
 - [A trial from the README alone](new-user-trial.md) (0.1.0)
 - [`site retire` retired nodes that its guard had not seen](retired-after-the-guard.md) (0.4.0)
 - [A log that nobody read hung the node](stalled-log.md) (0.3.0)
+- [One rule for whether a site can be lost](can-lose-site.md) (0.6.0)
+- [Which known issues are limits](limits-and-bugs.md) (0.6.0)
 - [`status` said that a site could be lost when it could not know](status-and-etcd.md) (0.3.0)
 - ["Can lose a site" said yes of the only relay](status-and-relays.md) (0.4.0)
 - [`status` said "no quorum" for a moment after a site's loss](status-while-seats-move.md) (0.4.0)
