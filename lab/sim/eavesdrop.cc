@@ -25,6 +25,7 @@ template <Series kSeries>
 std::string show(Serial<kSeries> serial) {
   return fmt::to_string(serial.value);
 }
+std::string show(SiteSet sites) { return fmt::format("{:b}", sites.bits()); }
 std::string show(Ballot /*ballot*/) { return "ballot"; }
 std::string show(DatagramName name) { return name ? fmt::format("name {:x}", name.id) : "-"; }
 std::string show(msg::Numbers numbers) { return numbers.known ? fmt::format("ack {}", numbers.ack) : "-"; }

@@ -2,7 +2,7 @@
 -- Copy it to ~/.local/lib/wireshark/plugins, or run `tshark -X lua_script:flowfabric.lua`. It takes UDP port
 -- 7000, and any other whose datagrams parse. It does not check tags, so it needs no key.
 
-local VERSION, LENGTH_OFFSET, HEADER_BYTES, TAG_BYTES = 5, 30, 44, 12
+local VERSION, LENGTH_OFFSET, HEADER_BYTES, TAG_BYTES = 6, 30, 44, 12
 local CHANNELS = { [0] = "tunnel", "table", "liveness" }
 local REFUSALS = { [0] = "no backend", "table full", "conflict", "dead host", "busy", "timeout", "limited", "blocked" }
 local CONTACTS = { [0] = "direct", "relayed", "stalled", "suspect", "dead", "unheard" }
@@ -45,10 +45,10 @@ local MESSAGES = {
   { "Returned", "received:ballot host hint:Votes packet:packet name:DatagramName id" },
   { "Closed", "flow:flow seq" },
   { "Brief", "flow:flow route:Route ack" },
-  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims services lacks_copies" },
-  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting links:LinkLosses tenures sought speaks_for_all claims staffed services:ServiceVersions roll:RollCall whole" },
+  { "Beat", "clock:ballot sent host closed known settled reply hears hearing weightless tenures sought claims services lacks_copies strain flooded" },
+  { "Report", "clock:ballot sent covers known settled reaches sites:number* exceptions:Exception* listing:Listing misses misses_directly voting links:LinkLosses tenures sought speaks_for_all claims staffed services:ServiceVersions roll:RollCall whole strained swamped" },
   { "Echo", "sent" },
-  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census links_are_lossy hard_to_reach services:ServiceVersions roll:RollCall" },
+  { "View", "clock:ballot touched sites:SiteView* round_trips_us:number* exceptions:Exception* relays:NodeInfo* large_fabric listing:Listing hears_nobody census:Census links_are_lossy hard_to_reach services:ServiceVersions roll:RollCall swamped" },
   { "Relay", "to:Address from:Address hops channel urgent messages:messages" },
   { "Owed", "flow:flow isn within_ms settled" },
   { "SoleCopy", "copy:Copy line" },
@@ -109,10 +109,7 @@ local MESSAGES = {
   { "Present", "is_answer" },
   { "Resent", "flow:flow isn is_question" },
   { "LastClaim", "written read_to" },
-  { "Strained", "clock:ballot strain flooded" },
-  { "SiteStrained", "swamped" },
 }
-local KINDS_KNOWN_TO_ALL = 90  -- Each later kind follows its length.
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
 local STRUCTS = {
@@ -121,7 +118,7 @@ local STRUCTS = {
   Copy = "id shard epoch first last",
   Cover = "held_at hosts:number* doubted_s",
   DatagramName = "id at_ms",
-  Exception = "node contact closed deaf weightless retired echoes",
+  Exception = "node contact closed deaf weightless retired echoes relieved",
   Isns = "known client server",
   LinkLosses = "has_doubts to_sites:number*",
   Listed = "flow:flow route:Route ballot:ballot has_isn isn has_server_isn server_isn finished any_isn earlier_isns:number* superseded in_use",
@@ -298,7 +295,7 @@ function Reader:show_messages(tree)
     local start = self.at
     local number = self:number():tonumber()
     local message = MESSAGES[number + 1] or { "Unknown", members = {} }
-    local reader = number < KINDS_KNOWN_TO_ALL and self or self:part()
+    local reader = MESSAGES[number + 1] and self or self:part()
     table.insert(self.names, message[1])
     reader:show_members(tree:add(fields.message, self:since(start), message[1]), message.members, start)
   end

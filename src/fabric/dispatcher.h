@@ -88,7 +88,7 @@ class Dispatcher {
     const bool whole = msg::Body::each_kind(body, [&](auto kind, Reader& reader) {
       auto& queue = std::get<kind>(queues_);
       auto& message = queue.emplace_back();
-      msg::Body::get(reader, message);
+      reader.get_whole(message);
       if (!reader.ok()) return queue.pop_back();
       if constexpr (kind == msg::Body::kNumberOf<msg::Relayed>) {
         if (is_relayed) return queue.pop_back();

@@ -26,10 +26,7 @@ using All =
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
             ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
-            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, LastClaim, Strained, SiteStrained>;
-// Every node of this wire version knows so many kinds, so they need no length. Each later kind has one, and
-// is written against nothing before it, so that a node of an earlier release can skip it.
-constexpr uint8_t kKindsKnownToAll = 90;
+            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, LastClaim>;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
@@ -45,8 +42,8 @@ using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fr
                          Moved, Owed, Outdated, Returned, Verified, Confirmed, NoPlace, Admitted, Passed,
                          PortsUsed, PortsHeard, NoWayBack, Proven, IsProven, Resent, NamedData, ForPlayer,
                          ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused>;
-using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals,
-                           Way, LastClaim, Strained, SiteStrained>;
+using OnLiveness =
+    mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way, LastClaim>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;
@@ -70,7 +67,7 @@ constexpr bool is_urgent(const Message& message) {
   return kIn<Message, mp_list<Moved, Returned>>;
 }
 
-using Body = Framing<All, kKindsKnownToAll>;
+using Body = Framing<All>;
 
 template <typename Message>
 void write(Writer& writer, const Message& message) {

@@ -58,7 +58,7 @@ SiteOrder most_central(const Membership& membership, Panel present, size_t size,
     std::ranges::sort(nearest[from], {}, [&](SiteId to) { return round_trip_ms(membership, from, to); });
   std::pair best{INT32_MAX, present.voters};
   for (uint32_t bits = 0; bits < 1U << order.size(); ++bits) {
-    const Panel panel = Panel::of(SiteSet::of_bits(static_cast<uint16_t>(bits)));
+    const Panel panel = Panel::of(SiteSet::of_bits(bits));
     if (panel.size != size || !candidates.includes(panel.voters)) continue;
     const int bonus = panel == present ? kAsNearWithinMs * static_cast<int>(live.size()) : 0;
     const int wait = total_wait_ms(membership, panel, live, nearest) - bonus;

@@ -6,7 +6,7 @@ namespace ff {
 
 std::optional<SiteId> SiteRecord::add(const std::string& name, SiteSet free) {
   if (!find(name) && names.size() < kMaxSites) names.push_back(name);
-  if (!find(name) && !free.empty()) names[std::countr_zero(free.bits())] = name;
+  if (!find(name) && !free.empty()) names[free.lowest()] = name;
   const std::optional<SiteId> site = find(name);
   if (site) members.add(*site);
   return site;

@@ -9,24 +9,29 @@ namespace ff {
 
 class SiteSet {
  public:
+  using Bits = uint32_t;
+  static_assert(kMaxSites <= 8 * sizeof(Bits));
+
   SiteSet() = default;
-  static SiteSet all() { return SiteSet(~0U); }
-  static SiteSet first(size_t count) { return SiteSet((1U << count) - 1); }
-  static SiteSet of_bits(uint16_t bits) { return SiteSet(bits); }
+  static SiteSet all() { return first(kMaxSites); }
+  static SiteSet first(size_t count) { return SiteSet(static_cast<Bits>((uint64_t{1} << count) - 1)); }
+  static SiteSet of_bits(Bits bits) { return SiteSet(bits) & all(); }
   static SiteSet only(SiteId site) { return SiteSet(1U << site); }
 
   void add(SiteId site) { bits_ |= 1U << site; }
   void remove(SiteId site) { bits_ &= ~(1U << site); }
   void set(SiteId site, bool member) { member ? add(site) : remove(site); }
-  uint16_t bits() const { return static_cast<uint16_t>(bits_); }
+  Bits bits() const { return bits_; }
   bool includes(SiteSet other) const { return (other.bits_ & ~bits_) == 0; }
   bool empty() const { return bits_ == 0; }
   bool has(SiteId site) const { return (bits_ >> site & 1) != 0; }
   size_t size() const { return static_cast<size_t>(std::popcount(bits_)); }
+  // It must not be empty.
+  SiteId lowest() const { return static_cast<SiteId>(std::countr_zero(bits_)); }
   template <typename Test>
   SiteSet where(Test test) const {
     SiteSet passed;
-    for (uint32_t left = bits_; left != 0; left &= left - 1) {
+    for (Bits left = bits_; left != 0; left &= left - 1) {
       const auto site = static_cast<SiteId>(std::countr_zero(left));
       if (test(site)) passed.add(site);
     }
@@ -39,15 +44,15 @@ class SiteSet {
 
   SiteSet operator&(SiteSet other) const { return SiteSet(bits_ & other.bits_); }
   SiteSet operator|(SiteSet other) const { return SiteSet(bits_ | other.bits_); }
-  SiteSet operator~() const { return SiteSet(~bits_); }
+  SiteSet operator~() const { return of_bits(~bits_); }
   bool operator==(const SiteSet&) const = default;
 
   void serialize(auto& archive) { archive(bits_); }
 
  private:
-  explicit SiteSet(uint32_t bits) : bits_(bits) {}
+  explicit SiteSet(Bits bits) : bits_(bits) {}
 
-  uint32_t bits_ = 0;
+  Bits bits_ = 0;
 };
 
 }  // namespace ff

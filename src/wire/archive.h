@@ -11,7 +11,7 @@
 
 namespace ff {
 
-constexpr uint32_t kHandoverVersion = 8;
+constexpr uint32_t kHandoverVersion = 9;
 
 class Archive {
  public:

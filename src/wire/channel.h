@@ -6,7 +6,7 @@
 
 namespace ff {
 
-constexpr uint8_t kWireVersion = 5;
+constexpr uint8_t kWireVersion = 6;
 
 enum class Channel : uint8_t {
   kTunnel,    // Players' packets, and the gate's answers.

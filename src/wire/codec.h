@@ -1,5 +1,6 @@
-// Turns plain structs into bytes and back, field by field. Integers and enumerations are LEB128; lists and
-// byte strings follow their length. A tuple, a ballot or a serial is written against the one before it.
+// Turns plain structs into bytes and back, field by field. Integers, enumerations and sets of sites are
+// LEB128; lists and byte strings follow their length. A tuple, a ballot or a serial is written against the
+// one before it.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "membership/site_set.h"
 #include "packet/flow.h"
 
 namespace ff {
@@ -64,7 +66,7 @@ struct Context {
 // No less than `value` takes when written.
 template <typename T>
 size_t most_bytes(const T& value) {
-  if constexpr (Number<T> || std::is_convertible_v<T, uint64_t>) {
+  if constexpr (Number<T> || std::is_convertible_v<T, uint64_t> || std::is_same_v<T, SiteSet>) {
     return kMaxNumberBytes;
   } else if constexpr (std::is_same_v<T, Flow> || std::is_same_v<T, Endpoint>) {
     return 1 + sizeof(T);
@@ -119,19 +121,6 @@ class Writer {
     size_ = static_cast<size_t>(at - buffer_.data());
   }
 
-  // After its length, and against nothing before it, so that a reader can skip it.
-  template <typename T>
-  void put_apart(const T& value) {
-    uint8_t* start = room(codec::kMaxNumberBytes + codec::most_bytes(value));
-    uint8_t* fields = start + codec::kMaxNumberBytes;
-    const codec::Context outer = std::exchange(context_, {});
-    const auto length = static_cast<size_t>(write(fields, value) - fields);
-    context_ = outer;
-    start = number(start, length);
-    std::memmove(start, fields, length);
-    size_ = static_cast<size_t>(start - buffer_.data()) + length;
-  }
-
  private:
   uint8_t* room(size_t count) {
     if (buffer_.size() < size_ + count) [[unlikely]]
@@ -162,6 +151,8 @@ class Writer {
   uint8_t* write(uint8_t* at, Serial<kSeries> serial) {
     return step(at, context_.serials[static_cast<size_t>(kSeries)], serial.value);
   }
+
+  static uint8_t* write(uint8_t* at, SiteSet sites) { return number(at, sites.bits()); }
 
   static uint8_t* write(uint8_t* at, Bytes bytes) {
     at = number(at, bytes.size());
@@ -244,19 +235,17 @@ class Reader {
     get(value);
   }
 
-  // A later release may have added fields at the end, which are left unread.
-  template <typename T>
-  void get_apart(T& value) {
-    Reader inner(take(number()));
-    inner.get(value);
-    if (!inner.ok()) fail();
-  }
-
   void get(Ballot& ballot) { ballot = Ballot{step(context_.ballot)}; }
 
   template <Series kSeries>
   void get(Serial<kSeries>& serial) {
     serial.value = step(context_.serials[static_cast<size_t>(kSeries)]);
+  }
+
+  void get(SiteSet& sites) {
+    const uint64_t bits = number();
+    if (bits > SiteSet::all().bits()) fail();
+    sites = SiteSet::of_bits(static_cast<SiteSet::Bits>(bits));
   }
 
   void get(Bytes& bytes) { bytes = take(number()); }

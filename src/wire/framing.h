@@ -1,5 +1,6 @@
-// A datagram's body is a run of messages, each after the number of its kind. A release may add kinds, and is
-// rolled out beside nodes that do not know them, so those nodes must be able to read on.
+// A datagram's body is a run of messages, each after the number of its kind. A reader takes a kind that it
+// does not know for a length and so many bytes, and skips it. So a later release of this wire version may add
+// a kind whose only field is `Bytes`, and still run beside this one.
 #pragma once
 
 #include <boost/mp11.hpp>
@@ -8,9 +9,8 @@
 
 namespace ff {
 
-// A kind's number is its place in `Kinds`. From `kFirstWithLength` on, a message follows its length, and
-// neither uses nor changes what the other messages are written against.
-template <typename Kinds, uint8_t kFirstWithLength>
+// A kind's number is its place in `Kinds`.
+template <typename Kinds>
 class Framing {
  public:
   static constexpr size_t kKinds = boost::mp11::mp_size<Kinds>::value;
@@ -20,12 +20,7 @@ class Framing {
   template <typename Message>
   static void write(Writer& writer, const Message& message) {
     static_assert(kNumberOf<Message> < kKinds, "the message has no number");
-    if constexpr (kNumberOf<Message> < kFirstWithLength) {
-      writer.put(kNumberOf<Message>, message);
-    } else {
-      writer.put(kNumberOf<Message>);
-      writer.put_apart(message);
-    }
+    writer.put(kNumberOf<Message>, message);
   }
 
   // Hands each message of a known kind to `handle`. False if it stopped at a malformed one.
@@ -33,12 +28,12 @@ class Framing {
   static bool read(Bytes body, Handle&& handle) {
     return each_kind(body, [&](auto kind, Reader& reader) {
       boost::mp11::mp_at<Kinds, decltype(kind)> message{};
-      get(reader, message);
+      reader.get_whole(message);
       if (reader.ok()) handle(message);
     });
   }
 
-  // The same for a caller with places of its own: `take(kind, reader)` must get() a message of that kind.
+  // The same for a caller with places of its own: `take(kind, reader)` must read a message of that kind.
   template <typename Take>
   static bool each_kind(Bytes body, Take take) {
     Reader reader(body);
@@ -53,15 +48,6 @@ class Framing {
       }
     }
     return reader.ok();
-  }
-
-  template <typename Message>
-  static void get(Reader& reader, Message& message) {
-    if constexpr (kNumberOf<Message> < kFirstWithLength) {
-      reader.get_whole(message);
-    } else {
-      reader.get_apart(message);
-    }
   }
 
   // Calls `visit` with the number as a constant, by one jump. mp_with_index would branch three times first.

@@ -262,14 +262,6 @@ TEST(KeptServices, AreNotGivenUpForOlderOnes) {
   EXPECT_FALSE(load_config(text, folder / "node.toml").settings.service_change.is_applied);
 }
 
-TEST_F(AppliedServicesTest, ARenameWaitsForTheHostsUpgrade) {
-  Node(forwarder()).join();
-  force({"game"});
-  run(etcd::Txn().put(KeySpace(agent()).host(0, "h0"), encode(Registration{agent().node})));
-  EXPECT_THAT([&] { apply_services(forwarder(), services_named({"arena"}), {}); },
-              ThrowsMessage<Refused>(HasSubstr("s0/h0 runs an earlier release")));
-}
-
 TEST(WholeHostsDrain, EndsWithAnUndrainOfTheLastRelease) {
   const std::string left = encode(Overrides{{kWholeHost, {.draining = true}}});
   EXPECT_THAT(decode_overrides({"key", left, EtcdRevision{1}}), testing::IsEmpty());

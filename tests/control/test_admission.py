@@ -7,62 +7,11 @@ import shutil
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
 
 import pytest
-from loopback_fabric import PLAYER, PROGRAM, Fabric, endpoint, eventually, flowfabric
+from loopback_fabric import PLAYER, Fabric, endpoint, eventually, flowfabric
 
 NOBODY = 65534
-
-
-@pytest.fixture
-def old_claims(fabric: Fabric) -> Iterator[list[str]]:
-    """The claims that east's agent gets. It is a stand-in for 0.3.0's, and etcd has that release's record."""
-    token = flowfabric("key", "token", "--change", fabric.folder / "fabric.key").strip()
-    claims: list[str] = []
-
-    class OldAgent(http.server.BaseHTTPRequestHandler):
-        def answer(self) -> None:
-            is_claim = self.path.startswith("/claim") and self.headers["Authorization"] == f"Bearer {token}"
-            if is_claim:
-                claims.append(self.path)
-            self.send_response(200 if is_claim else 404)
-            self.end_headers()
-
-        do_GET = do_POST = answer  # noqa: N815
-
-    fabric.kill(*fabric.nodes)
-    # Any other user's listener on that port number bars the token, and other tests have one on 7011.
-    fabric.edit("east-agent", ':7011"', ':7611"')
-    record = json.loads(fabric.stored("fabric")["/flowfabric/fabric"]) | {"format": 1}
-    del record["wire_version"], record["keys"]
-    subprocess.check_call(
-        ["etcdctl", "--endpoints", fabric.etcd, "put", "/flowfabric/fabric", json.dumps(record)]
-    )
-    with http.server.HTTPServer(endpoint(fabric.config("east-agent")["node"]["admin"]), OldAgent) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield claims
-        server.shutdown()
-
-
-def test_a_running_claim_is_renewed_at_an_old_agent_without_etcd(
-    fabric: Fabric, old_claims: list[str]
-) -> None:
-    words = ["claim", "7777", "--while", str(os.getpid()), "--ttl", "1"]
-    fabric.spawn("claim", [PROGRAM, *words, "--config", fabric.file("east-agent")])
-    eventually(lambda: old_claims)
-    fabric.kill("etcd")
-    before = len(old_claims)
-    eventually(lambda: len(old_claims) > before + 2 or fabric.log("claim"))
-    assert fabric.log("claim") == ""
-
-
-def test_a_new_command_reaches_an_old_agent_without_etcd(fabric: Fabric, old_claims: list[str]) -> None:
-    command = [PROGRAM, "claim", "7777", "--config", fabric.file("east-agent")]
-    subprocess.check_call(command)
-    fabric.kill("etcd")
-    subprocess.check_call(command)
-    assert len(old_claims) == 2
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to listen as another user")

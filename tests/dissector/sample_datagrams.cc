@@ -77,6 +77,11 @@ class Sampler {
     }
   }
 
+  void fill(SiteSet& sites) {
+    sites = SiteSet::of_bits(static_cast<SiteSet::Bits>(random_()));
+    notes_["values"].push_back(std::to_string(sites.bits()));
+  }
+
   void fill(Endpoint& value) {
     value = endpoint(coin());
     notes_["values"].push_back(value.to_string());

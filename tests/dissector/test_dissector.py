@@ -62,7 +62,7 @@ def test_fields_have_the_names_of_the_source():
 
 
 def test_a_kernels_tunnel_shows_its_header_and_packet():
-    header = "85 00 03 2e  00000005 00000007 0102030405060708 0009 000f"
+    header = "86 00 03 2e  00000005 00000007 0102030405060708 0009 000f"
     inner = "4500001c 00000000 40110000 cb007102 c6336401  0fa0 0050 0008 0000"
     packet, empty = dissect([bytes.fromhex(header + inner), bytes.fromhex(header)])
     fields = r"flowfabric\.header\.(site|dscp|from|hold|round|port)"

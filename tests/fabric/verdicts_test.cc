@@ -13,14 +13,14 @@ class VerdictsTest : public testing::Test {
  protected:
   VerdictsTest() {
     for (auto& site : reports_) {
-      site.assign(2, {.covers = Revision{100}, .reaches = 0x3f, .sites = {6, Contact::kDirect}});
+      site.assign(2, {.covers = Revision{100}, .reaches = SiteSet::first(6), .sites = {6, Contact::kDirect}});
     }
   }
 
   void lose_contact(SiteId listener, SiteId site, Contact contact) {
     for (msg::Report& report : reports_[listener]) {
       report.sites[site] = contact;
-      report.reaches &= ~(1U << site);
+      report.reaches.remove(site);
     }
   }
 
@@ -80,16 +80,16 @@ TEST_F(VerdictsTest, ACutLinkIsBypassedByTheNearestSiteThatReachesBothEnds) {
 
 TEST_F(VerdictsTest, TheViewSaysWhomEachSiteReaches) {
   lose_contact(2, 4, Contact::kSuspect);
-  EXPECT_EQ(view().sites[2].reaches, 0b101111);
-  EXPECT_EQ(view().sites[4].reaches, 0b111111);
+  EXPECT_EQ(view().sites[2].reaches.bits(), 0b101111);
+  EXPECT_EQ(view().sites[4].reaches.bits(), 0b111111);
 }
 
 // Otherwise `status` would not see that the relay is needed.
 TEST_F(VerdictsTest, TheViewLeavesOutANarrowLinkThatIsGoneRound) {
   set_loss(2, 4, msg::kUseless);
-  EXPECT_EQ(view().sites[2].reaches, 0b101111);
+  EXPECT_EQ(view().sites[2].reaches.bits(), 0b101111);
   for (const SiteId from : {0, 1, 3, 5}) set_loss(from, 4, msg::kUseless);
-  EXPECT_EQ(view().sites[2].reaches, 0b111111);
+  EXPECT_EQ(view().sites[2].reaches.bits(), 0b111111);
 }
 
 TEST_F(VerdictsTest, ASiteThatIsHeardButHearsNothingIsAliveAndDeaf) {

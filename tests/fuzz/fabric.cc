@@ -71,6 +71,7 @@ class Draw {
   void fill(Serial<kSeries>& serial) {
     fill(serial.value);
   }
+  void fill(SiteSet& sites) { sites = SiteSet::of_bits(any<SiteSet::Bits>()); }
   void fill(Endpoint& endpoint) { endpoint = node_info(below(16)).address; }
   void fill(Bytes& bytes) { bytes = kept_.emplace_back(packet(Direction::kToServer)); }
   void fill(Flow& flow) {

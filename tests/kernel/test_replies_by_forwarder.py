@@ -35,7 +35,7 @@ from source_checks import at_switch, no_anycast_source
 
 ETH_P_ALL = 3
 UDP_SEGMENT = 103
-REPLY_MARKER = 0x25
+REPLY_MARKER = 0x26
 OUTER_BYTES, HEADER_BYTES = 28, 24
 
 

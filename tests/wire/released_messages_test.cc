@@ -1,7 +1,8 @@
-// Every release of this wire version reads these kinds with no length, so none may gain or lose a field.
+// Messages have no length, so none may gain or lose a field unless the wire's version is raised.
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "fabric/messages.h"
 
@@ -21,14 +22,16 @@ std::string layout_of(const T& value) {
   }
 }
 
-// The file was made from 0.5.0's messages.
-TEST(ReleasedMessages, KeepTheirLayout) {
-  std::ifstream released(SOURCE_DIR "/tests/wire/released_messages.txt");
-  boost::mp11::mp_for_each<boost::mp11::mp_take_c<msg::All, msg::kKindsKnownToAll>>([&](const auto& message) {
-    std::string line;
-    std::getline(released, line);
-    EXPECT_EQ(layout_of(message), line) << typeid(message).name();
-  });
+// The file has the last release's wire version, and then its messages. Each release copies the one that this
+// test leaves in the build's folder.
+TEST(ReleasedMessages, KeepTheirLayoutUnlessTheVersionIsRaised) {
+  std::string layouts = std::to_string(kWireVersion) + "\n";
+  boost::mp11::mp_for_each<msg::All>([&](const auto& message) { layouts += layout_of(message) + "\n"; });
+  std::ofstream("released_messages.txt") << layouts;
+
+  std::stringstream released;
+  released << std::ifstream(SOURCE_DIR "/tests/wire/released_messages.txt").rdbuf();
+  EXPECT_TRUE(kWireVersion > std::stoi(released.str()) || layouts.starts_with(released.str())) << layouts;
 }
 
 }  // namespace

@@ -89,14 +89,10 @@ TEST(Codec, ATruncatedMessageIsNeverHandedOver) {
   }
 }
 
-// It has everything that messages are written against.
 struct Novelty {
-  Flow flow;
-  Ballot ballot;
-  Serial<Series::kProposals> id;
   Bytes text;
 };
-using LaterRelease = Framing<boost::mp11::mp_push_back<msg::All, Novelty>, msg::kKindsKnownToAll>;
+using LaterRelease = Framing<boost::mp11::mp_push_back<msg::All, Novelty>>;
 
 TEST(Framing, AKindOfALaterReleaseIsSkippedAndChangesNoOtherMessage) {
   const std::vector<msg::Propose> sent{{1, kTcp4, NodeId{5}, Ballot{900}},
@@ -104,7 +100,7 @@ TEST(Framing, AKindOfALaterReleaseIsSkippedAndChangesNoOtherMessage) {
   const std::vector<uint8_t> text(300, 15);
   Writer writer;
   LaterRelease::write(writer, sent[0]);
-  LaterRelease::write(writer, Novelty{kUdp6, Ballot{7}, 5000, text});
+  LaterRelease::write(writer, Novelty{text});
   const size_t end_of_novelty = writer.size();
   LaterRelease::write(writer, sent[1]);
 
@@ -120,10 +116,18 @@ TEST(Framing, AKindOfALaterReleaseIsSkippedAndChangesNoOtherMessage) {
     if constexpr (std::is_same_v<Message, Novelty>) read.push_back(message);
   }));
   ASSERT_EQ(read.size(), 1);
-  EXPECT_EQ(read[0].flow, kUdp6);
-  EXPECT_EQ(read[0].ballot, Ballot{7});
-  EXPECT_EQ(read[0].id, 5000);
   EXPECT_TRUE(std::ranges::equal(read[0].text, text));
+}
+
+TEST(Codec, ASetOfSitesIsANumberAndNamesNoSiteBeyondTheLast) {
+  Writer writer;
+  writer.put(SiteSet::all(), uint64_t{1} << kMaxSites);
+  Reader reader(writer.bytes());
+  SiteSet sites;
+  reader.get(sites);
+  EXPECT_TRUE(reader.ok() && sites.size() == kMaxSites);
+  reader.get(sites);
+  EXPECT_FALSE(reader.ok());
 }
 
 // A change here is a change of the wire format, and needs a new kWireVersion.

@@ -90,7 +90,7 @@ json sites_json(const ForwarderStatus& status, const ControlStatus& control) {
                      {"standing", site_record(control).standing(id)},
                      {"health", kHealthNames.at(static_cast<size_t>(site.health))},
                      {"next_hop", site.next_hop},
-                     {"reaches", site.reaches},
+                     {"reaches", site.reaches.bits()},
                      {"round_trip_us", site.round_trip.count()},
                      {"settled", site.settled},
                      {"forwarders", members.forwarders->size()},

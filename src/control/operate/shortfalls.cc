@@ -72,7 +72,7 @@ bool known_to_fail(const Survey& survey, const SurveyedHost& host, bool is_shut,
 // The live sites that can exchange packets with `from`, directly or through others but for `without`.
 SiteSet in_touch_with(const Survey& survey, SiteId from, SiteId without) {
   const auto reaches = [&](SiteId one, SiteId other) {
-    return (survey.view["sites"][one].value("reaches", UINT16_MAX) >> other & 1) != 0;
+    return SiteSet::of_bits(survey.view["sites"][one].value("reaches", SiteSet::all().bits())).has(other);
   };
   SiteSet there;
   SiteSet back;

@@ -40,7 +40,6 @@ NodeWrites::NodeWrites(const Config& config, std::string key, std::function<void
       keys_(names_of(config.settings.keys)),
       told_keys_(keys_) {
   registration_.ledger = config.ledger;
-  registration_.follows_renames = true;
   registration_.exit_sites = config.settings.exit_sites;
   // Not the configuration's seed: one process may register more than once.
   randombytes_buf(&registration_.nonce, sizeof registration_.nonce);

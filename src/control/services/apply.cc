@@ -132,7 +132,6 @@ class Application {
 
     if (next.services != record_.in_force.services) {
       const ServiceHarms harms(earlier.services, next.services);
-      if (!options_.force && !compare(earlier, wanted, next).renamed.empty()) require_upgraded_hosts(stored);
       if (!options_.force) require_no_revival(earlier.services, next.services);
       spare_names_and_blocks(harms, next);
       propose(next, options_.force ? ProposalStep::kForcing : ProposalStep::kAsking);
@@ -223,15 +222,6 @@ class Application {
                           "(--force overrules this)",
                           after[back].name, before[gone].name));
       }
-    }
-  }
-
-  void require_upgraded_hosts(const etcd::Outcome& stored) {
-    for (const etcd::Entry& entry : stored.entries) {
-      if (keys_.meaning_of(entry.key).kind == KeySpace::Kind::kHost &&
-          !decode_registration(entry, 0).follows_renames)
-        refuse(keys_.name_of_host(entry.key) +
-               " runs an earlier release, whose backends would not follow a rename (--force overrules this)");
     }
   }
 

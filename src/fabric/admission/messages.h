@@ -31,10 +31,10 @@ struct Resent {  // A SYN with this ISN, from this client's network, has answere
   bool is_question;
 };
 struct GetNetworks {  // From a forwarder that feels a flood to one of each site.
-  bool is_new;        // It has started lately. 0.5.0 then counts its UDP networks among those of TCP.
+  bool is_new;        // It has started lately.
 };
 struct Networks {  // Some of those that its real clients come from: see fabric/admission/flood_sieve.h.
-  uint16_t at;     // In bytes. Those of UDP follow those of TCP, and 0.5.0 ignores them.
+  uint16_t at;     // In bytes. Those of UDP follow those of TCP.
   Bytes bits;
 };
 struct Ping {  // Times the flow-table channel.

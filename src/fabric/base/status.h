@@ -6,7 +6,7 @@
 
 #include "fabric/base/counters.h"
 #include "fabric/base/volume.h"
-#include "membership/ids.h"
+#include "membership/site_set.h"
 #include "packet/prefix.h"
 #include "packet/time.h"
 
@@ -22,7 +22,7 @@ struct SiteStatus {
   SiteId next_hop = 0;  // The site itself, unless the link to it is bypassed.
   Duration round_trip{};
   bool settled = false;  // It hears this site, and its homes have all caught up with the newest seating.
-  uint16_t reaches = 0;  // A bit for each site that hears it with no relay.
+  SiteSet reaches;       // Those that hear it with no relay.
 };
 
 // Of a forwarder's votes, or an agent's holds: see limits/crowding.h.

@@ -74,7 +74,8 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   beat.clock = node_.clocks.ballot();
   if (beat.sent == 0) beat.sent = to_wire(node_.now());
   beat.host = host_;
-  strained_ = {beat.clock, strain_.measure(node_), is_flooded_};
+  beat.strain = strain_.measure(node_);
+  beat.flooded = is_flooded_;
   if (!host_) search_dark_sites(node_);
   beat.services = node_.services.ready();
   beat.hearing = hearing_of(node_.self.site);
@@ -86,7 +87,6 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
     beat.hearing = hearing_of(monitor.info.site);
     beat.sent = sent_afar && monitor.info.site != node_.self.site ? to_wire(*sent_afar) : sent;
     node_.transport.send(monitor, beat);
-    tell_of_strain(monitor);
   };
   const Membership* membership = node_.peers.membership();
   if (membership == nullptr) {
@@ -115,10 +115,6 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   }
 }
 
-void Member::tell_of_strain(Peer& monitor) {
-  if (strained_.strain != msg::Strain::kNone) node_.transport.send(monitor, strained_);
-}
-
 // What came before a pause is still in the socket.
 bool Member::lacks_local_views() const {
   return node_.now() - local_view_at_ >= kMissedTwoViews && node_.clocks.since_pause() > Duration{};
@@ -129,12 +125,12 @@ msg::Hearing Member::hearing_of(SiteId site) const {
   return site == node_.self.site || lacks_local_views() ? msg::Hearing::kNothing : msg::Hearing::kCutOff;
 }
 
-uint16_t Member::sites_heard() const {
-  uint16_t sites = 0;
+SiteSet Member::sites_heard() const {
+  SiteSet sites;
   for (const auto& [id, answered] : monitors_) {
     const Peer* monitor = node_.peers.find(id);
     if (monitor != nullptr && node_.clocks.awake() - answered < kMissedTwoViews)
-      sites |= 1U << monitor->info.site;
+      sites.add(monitor->info.site);
   }
   return sites;
 }
@@ -148,7 +144,6 @@ void Member::reply_to_others(const Chosen& chosen, msg::Beat beat) {
     Peer* monitor = node_.peers.find(id);
     if (monitor == nullptr || monitor->info.site != node_.self.site) continue;
     node_.transport.send(*monitor, beat);
-    tell_of_strain(*monitor);
   }
 }
 

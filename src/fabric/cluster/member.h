@@ -34,8 +34,8 @@ class Member {
   Time next_beat() const { return timer_.next(); }
   // Sends the next beat at once, since it has news.
   void hurry() { timer_ = Periodic{kBeat}; }
-  // A bit for each site whose views come.
-  uint16_t sites_heard() const;
+  // Those whose views come.
+  SiteSet sites_heard() const;
   bool has_fresh_view() const { return node_.clocks.awake() - view_at_ < kSuspectAfter; }
 
   void serialize(Archive& archive) { archive(monitors_, tried_, source_, view_at_, local_view_at_); }
@@ -49,7 +49,6 @@ class Member {
   bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
   void choose_unlisted(Chosen& chosen) const;
-  void tell_of_strain(Peer& monitor);
   void reply_to_others(const Chosen& chosen, msg::Beat beat);
 
   Node& node_;
@@ -57,7 +56,6 @@ class Member {
   Periodic timer_{kBeat};
   uint32_t beats_ = 0;
   StrainGauge strain_;
-  msg::Strained strained_{};
   bool is_flooded_ = false;
   // When each monitor last answered, and each forwarder was first tried. These times are on the awake clock.
   std::map<NodeId, Time> monitors_;

@@ -11,7 +11,7 @@ struct Config {
   absl::InlinedVector<Seat, kMaxSites> seats;
 };
 struct RollCall {  // Rule 12: the newest roll that the sender has heard of.
-  uint16_t sites;
+  SiteSet sites;
   Revision since;
 };
 struct Census {  // Of the hosts that are registered: see fabric/cluster/roster.h.
@@ -55,8 +55,9 @@ enum class Hearing : uint8_t {
   kNothing,
   kCutOff,  // Nothing, and its own site's monitors have lost the other sites too.
 };
-constexpr uint64_t kTakesNoPlayers = 1;  // A forwarder drains, or has a fault.
-constexpr uint64_t kRouteInDoubt = 2;    // It does not know that a router has its route.
+constexpr uint64_t kTakesNoPlayers = 1;                  // A forwarder drains, or has a fault.
+constexpr uint64_t kRouteInDoubt = 2;                    // It does not know that a router has its route.
+enum class Strain : uint8_t { kNone, kBusy, kStarved };  // See fabric/cluster/strain.h.
 struct Beat {
   Ballot clock;
   uint64_t sent;
@@ -65,7 +66,7 @@ struct Beat {
   Revision known;    // The sender's membership.
   Revision settled;  // The newest seating that a forwarder knows, if all its homes have caught up.
   bool reply;        // It only answers a view, and does not ask the receiver to be a monitor.
-  uint16_t hears;    // From a host with no monitor in its site: a bit for each site whose views reach it.
+  SiteSet hears;     // From a host with no monitor in its site: the sites whose views reach it.
   Hearing hearing;
   bool weightless;   // A service is closed only for its weights of 0, and serves the ports that are claimed.
   uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
@@ -73,17 +74,8 @@ struct Beat {
   EtcdRevision claims;    // How far a forwarder has read them.
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
-};
-enum class Strain : uint8_t { kNone, kBusy, kStarved };  // See fabric/cluster/strain.h.
-struct Strained {  // It follows each Beat of a node that is short of time.
-  Ballot clock;
   Strain strain;
   bool flooded;  // A forwarder defers first packets, or many go unconfirmed.
-};
-// From a monitor to other sites' monitors: some forwarder of its site is short of time. They pass it on to
-// their own forwarders if it says `swamped`.
-struct SiteStrained {
-  bool swamped;  // Most of them are, and are flooded too.
 };
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
   EtcdRevision ready;     // Every living node is ready for this one.
@@ -95,8 +87,9 @@ struct Exception {  // A node that is not simply alive and open.
   uint64_t closed;
   bool deaf;  // It speaks, and says that it hears nothing.
   bool weightless;
-  bool retired;  // It stays dead, though later lists may leave it out.
-  bool echoes;   // Its kernel answers a monitor, which may never have heard its agent.
+  bool retired;   // It stays dead, though later lists may leave it out.
+  bool echoes;    // Its kernel answers a monitor, which may never have heard its agent.
+  bool relieved;  // It is starved, and others should do its work.
 
   bool operator==(const Exception&) const = default;
 };
@@ -132,13 +125,13 @@ struct Report {  // From monitor to monitor.
   Revision covers;  // Nodes of its site up to here are alive and open, unless they are listed.
   Revision known;   // The lowest among its site's forwarders; likewise `settled`.
   Revision settled;
-  uint16_t reaches;  // A bit for each site that hears this one directly.
+  SiteSet reaches;  // Those that hear this one directly.
   absl::InlinedVector<Contact, kMaxSites> sites;
   std::vector<Exception> exceptions;
   Listing listing;
-  uint16_t misses;           // A bit for each site from which no report comes; for its own, no datagram.
-  uint16_t misses_directly;  // The same, with no relay.
-  Revision voting;           // Its site's seating, if those sums show that every seat has caught up.
+  SiteSet misses;           // Those from which no report comes; for its own, no datagram.
+  SiteSet misses_directly;  // The same, with no relay.
+  Revision voting;          // Its site's seating, if those sums show that every seat has caught up.
   LinkLosses links;
   uint32_t tenures;     // The total of those sums, if one of its forwarders has read further in etcd.
   uint64_t sought;      // As in the beats of its site's forwarders, all together.
@@ -148,6 +141,8 @@ struct Report {  // From monitor to monitor.
   ServiceVersions services;
   RollCall roll;
   Revision whole;  // Every holder of its seats has said that it is settled so far, and lacks no copies.
+  bool strained;   // Some forwarder of its site is short of time.
+  bool swamped;    // Most of them are, and are flooded too.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;
@@ -163,7 +158,7 @@ struct SiteView {
   bool deaf;         // Its reports come, and say that ours do not.
   bool comes_round;  // They come only through a relay, so no pong can.
   Revision voting;   // Unlike `settled`, it does not wait for a forwarder that lacks etcd.
-  uint16_t reaches;  // As its own reports say, but for the narrow links that it goes round.
+  SiteSet reaches;   // As its own reports say, but for the narrow links that it goes round.
   uint32_t tenures;
   EtcdRevision claims;
   Revision staffed;
@@ -182,10 +177,11 @@ struct View {  // From a monitor to the nodes that beat to it.
   Listing listing;
   bool hears_nobody;  // So it would call every node dead.
   Census census;
-  bool links_are_lossy;    // All that lead out of this site are, and most other sites have a better one.
-  uint16_t hard_to_reach;  // A bit for each site of which that is true of the links that lead in.
+  bool links_are_lossy;   // All that lead out of this site are, and most other sites have a better one.
+  SiteSet hard_to_reach;  // Those of which that is true of the links that lead in.
   ServiceVersions services;
   RollCall roll;
+  bool swamped;  // Some site has lately reported so.
 };
 
 // How long a steward has waited to retire or forget hosts: see fabric/cluster/steward.h.

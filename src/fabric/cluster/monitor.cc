@@ -102,6 +102,8 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
   // It may tell of an earlier outage. What has waited through our own pause is aged by hear().
   if (is_old(from, report) && node_.clocks.since_pause() >= kSuspectAfter && !is_only_queued(from)) return;
   reported_at_[site] = node_.clocks.awake();
+  if (report.strained && site != node_.self.site) strained_elsewhere_at_ = node_.clocks.awake();
+  if (report.swamped && site != node_.self.site) swamped_at_ = node_.clocks.awake();
   // A report that waited while this process was paused does not show that the link is still whole.
   if (!relayed && is_recent(from, report.clock)) heard_directly_at_[site] = node_.now();
   relayed_.set(site, relayed && node_.now() - heard_directly_at_[site] >= kSuspectAfter);
@@ -139,7 +141,7 @@ void Monitor::keep(Peer& from, Colleague& colleague, const msg::Report& report) 
   colleague.site = from.info.site;
   colleague.arrived = node_.now();
   colleague.speaker.note(node_.clocks.awake());
-  colleague.deaf = (report.misses >> node_.self.site & 1) != 0 &&
+  colleague.deaf = report.misses.has(node_.self.site) &&
                    two_way_.has_had_time(colleague.speaker, round_trip(from.info.site));
   msg::Report before = std::exchange(colleague.report, report);
   const Exceptions* list = lists_.list_of(from, report);
@@ -211,7 +213,6 @@ Time Monitor::tick() {
   if (due || report_changed) sender_.send(to_monitors_);
   if ((due || view_changed) && warm()) send_views();
   if (due && warm()) call_orphans();
-  if (due) tell_of_strain();
   if (due) watched_.ask_kernels(view_);
   return check_.next();
 }
@@ -219,6 +220,7 @@ Time Monitor::tick() {
 // These three return whether there is news.
 bool Monitor::renew_report(const ReportsBySite& reports) {
   const msg::Report before = std::exchange(report_, own_report(reports));
+  if (report_.swamped) swamped_at_ = node_.clocks.awake();
   return to_monitors_.set(report_.exceptions) || report_.sites != before.sites ||
          report_.reaches != before.reaches || report_.misses != before.misses ||
          report_.misses_directly != before.misses_directly ||
@@ -229,8 +231,8 @@ bool Monitor::renew_view(const ReportsBySite& all, const ReportsBySite& heard) {
   Links links{.round_trips_us = round_trips_us_, .relayed = relayed_, .reaches = report_.reaches};
   std::ranges::transform(sites_, links.heard_at.begin(), &Listened::silent_since);
   for (const auto& [id, watched] : watched_.all()) {
-    if (watched.beat.hears != 0 && watched.listened.contact(node_.clocks) == Contact::kDirect)
-      links.heard_by_hosts |= watched.beat.hears;
+    if (!watched.beat.hears.empty() && watched.listened.contact(node_.clocks) == Contact::kDirect)
+      links.heard_by_hosts = links.heard_by_hosts | watched.beat.hears;
   }
   const msg::View before =
       std::exchange(view_, judge_sites(node_.settings, node_.self.site, all, heard, links));
@@ -251,7 +253,7 @@ bool Monitor::renew_exceptions(const ReportsBySite& heard) {
       grounds.lists.emplace_back(id, colleague.report.covers, colleague.list_version);
   }
   for (SiteId site = 0; site < node_.settings.sites; ++site)
-    grounds.dead_sites |= view_.sites[site].contact == Contact::kDead ? 1U << site : 0;
+    grounds.dead_sites.set(site, view_.sites[site].contact == Contact::kDead);
   if (std::exchange(grounds_, grounds) == grounds) return false;
 
   const auto site_of = [&](NodeId id) {
@@ -326,11 +328,11 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
       contact = Contact::kRelayed;
     }
     report.sites.push_back(contact);
-    if (reaches(reports, site)) report.reaches |= 1U << site;
+    report.reaches.set(site, reaches(reports, site));
     const bool hears = site == self ? node_.peers.hears_site(self)
                                     : node_.clocks.awake() - reported_at_[site] < kSuspectAfter;
-    if (!hears) report.misses |= 1U << site;
-    if (node_.now() - heard_directly_at_[site] >= kSuspectAfter) report.misses_directly |= 1U << site;
+    report.misses.set(site, !hears);
+    report.misses_directly.set(site, node_.now() - heard_directly_at_[site] >= kSuspectAfter);
   }
   report.roll = node_.peers.roll_call();
   report.whole = watched_.whole_up_to(followed_);
@@ -365,7 +367,7 @@ bool Monitor::reaches(const ReportsBySite& reports, SiteId site) const {
   if (site == node_.self.site) return true;
   if (!reports[site].empty()) {
     return std::ranges::any_of(reports[site], [&](const msg::Report* report) {
-      return (report->misses_directly >> node_.self.site & 1) == 0;
+      return !report->misses_directly.has(node_.self.site);
     });
   }
   return std::ranges::any_of(watched_.all(), [&](const auto& entry) {
@@ -406,32 +408,13 @@ void Monitor::name_relays() {
   }
 }
 
-void Monitor::on_site_strained(const msg::SiteStrained& strained) {
-  strained_elsewhere_at_ = node_.clocks.awake();
-  if (strained.swamped) swamped_at_ = node_.clocks.awake();
-}
-
-void Monitor::tell_of_strain() {
-  const StrainTally own = watched_.tally_strain(/*of_hosts=*/false);
-  const bool swamped = 2 * own.swamped > own.all;
-  if (swamped) swamped_at_ = node_.clocks.awake();
-  const bool is_news = std::exchange(was_swamped_, swamped) != swamped;
-  const bool tells = own.strained > 0 && (strained_beats_ % 2 == 0 || is_news);
-  strained_beats_ = own.strained > 0 ? strained_beats_ + 1 : 0;
-  for (const auto& [id, colleague] : colleagues_) {
-    if (tells && colleague.site != node_.self.site) node_.transport.send(id, msg::SiteStrained{swamped});
-  }
-  if (node_.clocks.awake() - swamped_at_ >= kSuspectAfter) return;
-  for (const ForwarderRecord& forwarder : *node_.peers.membership()->sites[node_.self.site].forwarders)
-    node_.transport.send(forwarder.node.id, msg::SiteStrained{true});
-}
-
 // Silent nodes get views too: an agent that restarts finds its monitors by them.
 void Monitor::send_views() {
   view_.clock = node_.clocks.ballot();
   view_.census = census_;
   view_.large_fabric = node_.lanes.in_use();
   view_.hears_nobody = !node_.peers.hears_anybody();
+  view_.swamped = node_.clocks.awake() - swamped_at_ < kSuspectAfter;
   two_way_.note_sent();
   for (const auto& [id, watched] : watched_.all()) {
     Peer* peer = node_.peers.find(id);

@@ -18,10 +18,6 @@ class Monitor {
   // `serves`: the beat makes or keeps this forwarder a monitor.
   void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
-  void on_strained(const Peer& from, const msg::Strained& strained) {
-    watched_.watch(from.info).strained = strained;
-  }
-  void on_site_strained(const msg::SiteStrained& strained);
   void on_echo(Peer& from, const msg::Echo& echo);
   void on_kernel_echo(const KernelEcho& echo) { watched_.on_kernel_echo(echo); }
   void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
@@ -43,7 +39,7 @@ class Monitor {
   // All that the view's exceptions follow from. In a large fabric they take milliseconds to work out.
   struct Grounds {
     std::vector<std::tuple<NodeId, Revision, uint64_t>> lists;
-    uint16_t dead_sites = 0;
+    SiteSet dead_sites;
     size_t peers = 0;
 
     bool operator==(const Grounds&) const = default;
@@ -70,7 +66,6 @@ class Monitor {
   size_t sites_hearing_us(const ReportsBySite& reports) const;
   void name_relays();
   void send_views();
-  void tell_of_strain();
   void call_orphans();
   bool warm() const;
 
@@ -82,8 +77,6 @@ class Monitor {
   Time strained_elsewhere_at_{};
   Time swamped_at_{};                // Any site.
   std::optional<Time> reads_until_;  // On the real clock.
-  uint32_t strained_beats_ = 0;
-  bool was_swamped_ = false;
   Revision followed_ = Revision::kNone;
   msg::Census census_{};
   std::vector<NodeId> forwarders_;      // Of this site, seated or registered.

@@ -86,10 +86,10 @@ ReportSender::Relays ReportSender::choose_relays() const {
 void ReportSender::go_round_to(Peer& monitor, const Relays& relays) {
   const SiteId site = monitor.info.site;
   const bool is_sibling = site == node_.self.site;
-  if (!is_sibling && ((report_.reaches >> site & 1) != 0 || view_.sites[site].next_hop != site)) return;
+  if (!is_sibling && (report_.reaches.has(site) || view_.sites[site].next_hop != site)) return;
   for (size_t step = 0; step < relays.size(); ++step) {
     Peer& relay = *relays[(rounds_ + step) % relays.size()];
-    if (relay.info.site == site || (is_sibling && (report_.reaches >> relay.info.site & 1) == 0)) continue;
+    if (relay.info.site == site || (is_sibling && !report_.reaches.has(relay.info.site))) continue;
     // A copy goes straight to its relay, and would take the relay's own report along into the cut link.
     if (view_.sites[relay.info.site].next_hop != relay.info.site) continue;
     node_.transport.copy_through(relay, monitor);

@@ -35,16 +35,6 @@ class StrainGauge {
   bool is_starved_ = false;
 };
 
-// Nodes of earlier releases read exceptions too, so the mark is a flag that means nothing else for such a
-// node: `weightless` for a forwarder, and `echoes` for a host that is heard. Peer::is_relieved() reads it.
-inline void mark_relieved(msg::Exception& exception, bool of_host) {
-  if (of_host) {
-    exception.echoes |= exception.contact == Contact::kDirect;
-  } else {
-    exception.weightless = true;
-  }
-}
-
 // Of a site's forwarders, or of its hosts.
 struct StrainTally {
   size_t all = 0;

@@ -9,7 +9,7 @@ namespace {
 
 bool reaches(const ReportsBySite& reports, SiteId from, SiteId to) {
   return std::ranges::any_of(reports[from],
-                             [&](const msg::Report* report) { return (report->reaches >> to & 1) != 0; });
+                             [&](const msg::Report* report) { return report->reaches.has(to); });
 }
 
 // The middle one of what the sender's monitors have found, once most of them know.
@@ -86,17 +86,15 @@ bool has_only_lossy_links(const Settings& settings, SiteId self, Side side, cons
 // The sender knows of a whole link only once its receiver has a way back.
 bool arrives(const ReportsBySite& reports, SiteId from, SiteId to) {
   return reaches(reports, from, to) || std::ranges::any_of(reports[to], [&](const msg::Report* report) {
-           return (report->misses_directly >> from & 1) == 0;
+           return !report->misses_directly.has(from);
          });
 }
 
-uint16_t links_in_use(const Settings& settings, SiteId from, const ReportsBySite& reports,
-                      const Links& links) {
-  uint16_t used = 0;
-  for (SiteId to = 0; to < settings.sites; ++to) {
-    if (reaches(reports, from, to) && next_hop(settings, from, to, reports, links) == to) used |= 1U << to;
-  }
-  return used;
+SiteSet links_in_use(const Settings& settings, SiteId from, const ReportsBySite& reports,
+                     const Links& links) {
+  return SiteSet::first(settings.sites).where([&](SiteId to) {
+    return reaches(reports, from, to) && next_hop(settings, from, to, reports, links) == to;
+  });
 }
 
 // How many sites fell silent at the same moment as this one, itself included. One whose hosts still answer
@@ -107,7 +105,7 @@ size_t lost_with(const Settings& settings, SiteId site, const ReportsBySite& rep
   for (SiteId other = 0; other < settings.sites; ++other) {
     if (other != site && (links.relayed.has(other) || !settings.roll().has(other))) continue;
     const Duration apart = std::chrono::abs(links.heard_at[other] - links.heard_at[site]);
-    lost += reports[other].empty() && (links.reaches >> other & 1) == 0 && apart < together ? 1 : 0;
+    lost += reports[other].empty() && !links.reaches.has(other) && apart < together ? 1 : 0;
   }
   return lost;
 }
@@ -118,7 +116,7 @@ msg::SiteView judge_silent_site(const Settings& settings, SiteId self, SiteId si
                                 const ReportsBySite& reports, const Links& links) {
   size_t doubters = 0;
   size_t accusers = 0;
-  bool heard = (links.heard_by_hosts >> site & 1) != 0;
+  bool heard = links.heard_by_hosts.has(site);
   for (SiteId listener = 0; listener < settings.sites; ++listener) {
     const Contact contact = contact_between(reports, listener, site);
     heard |= contact <= Contact::kRelayed;
@@ -194,6 +192,7 @@ class Tally {
       best.closed |= said.closed;
       best.deaf |= said.deaf;
       best.echoes |= said.echoes;
+      best.relieved |= said.relieved;
     }
     best.retired = is_retired;
     return best;
@@ -246,7 +245,7 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
   }
   view.links_are_lossy = has_only_lossy_links(settings, self, Side::kOutward, all);
   for (SiteId site = 0; site < settings.sites; ++site)
-    view.hard_to_reach |= has_only_lossy_links(settings, site, Side::kInward, all) ? 1U << site : 0;
+    view.hard_to_reach.set(site, has_only_lossy_links(settings, site, Side::kInward, all));
   return view;
 }
 

@@ -17,9 +17,9 @@ using SiteOf = absl::FunctionRef<std::optional<SiteId>(NodeId)>;
 struct Links {
   std::array<uint32_t, kMaxSites> round_trips_us{};
   std::array<Time, kMaxSites> heard_at{};
-  SiteSet relayed;              // Those that were last heard only through a third site.
-  uint16_t reaches = 0;         // As in its own report.
-  uint16_t heard_by_hosts = 0;  // Those of a site with no forwarder, which can neither report nor relay.
+  SiteSet relayed;         // Those that were last heard only through a third site.
+  SiteSet reaches;         // As in its own report.
+  SiteSet heard_by_hosts;  // Those of a site with no forwarder, which can neither report nor relay.
 };
 
 // What `listener`'s monitors together say of their contact with `site`.

@@ -140,15 +140,14 @@ StrainTally WatchedNodes::tally_strain(bool of_hosts) const {
     const msg::Beat& beat = watched.beat;
     if (watched.site != node_.self.site || beat.host != of_hosts || !watched.listened.heard_at) continue;
     if (!of_hosts && (beat.closed & msg::kTakesNoPlayers) != 0) continue;
-    if (watched.contact(node_.clocks) != Contact::kDead)
-      tally.add(watched.strain(), watched.strained.flooded);
+    if (watched.contact(node_.clocks) != Contact::kDead) tally.add(beat.strain, beat.flooded);
   }
   return tally;
 }
 
 bool WatchedNodes::relieves(NodeId id, const WatchedNode& watched, const StrainTally& forwarders,
                             const StrainTally& hosts) const {
-  return watched.strain() == msg::Strain::kStarved &&
+  return watched.beat.strain == msg::Strain::kStarved &&
          (watched.beat.host ? hosts : forwarders).can_spare_the_starved(node_.peers.is_relieved(id));
 }
 
@@ -156,6 +155,8 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
                            bool other_sites_are_strained) const {
   StrainTally forwarders = tally_strain(/*of_hosts=*/false);
   forwarders.outsiders_are_strained = other_sites_are_strained;
+  report.strained = forwarders.strained > 0;
+  report.swamped = 2 * forwarders.swamped > forwarders.all;
   const StrainTally hosts = tally_strain(/*of_hosts=*/true);
   uint32_t tenures = 0;
   bool lags = false;
@@ -173,9 +174,12 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
                         watched.stall.goes_on(watched.listened.silent_since(), node_.clocks);
     if (!lives || deaf || relieved || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
       report.exceptions.push_back(
-          lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless, false, false}
-                : msg::Exception{.node = id, .contact = contact, .deaf = deaf, .echoes = echoes});
-    if (relieved) mark_relieved(report.exceptions.back(), beat.host);
+          lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless, false, false, relieved}
+                : msg::Exception{.node = id,
+                                 .contact = contact,
+                                 .deaf = deaf,
+                                 .echoes = echoes,
+                                 .relieved = relieved && !beat.host});
     if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
     if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
     if (lives && !beat.host) {

@@ -18,11 +18,7 @@ struct WatchedNode {
   Speaker speaker;
   bool has_heard_us = false;
   Stall stall;
-  msg::Strained strained{};
 
-  msg::Strain strain() const {
-    return strained.clock + kSuspectAfter >= beat.clock ? strained.strain : msg::Strain::kNone;
-  }
   Contact contact(const Clocks& clocks) const;
   Contact at_worst(const Clocks& clocks) const;
 };

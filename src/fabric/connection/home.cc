@@ -105,8 +105,8 @@ void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool 
             "a grant is a well informed voter's, at its own epoch");
   depositor_.note_grant();
   node_.transport.send(runner, msg::Grant{propose.id, may_be_old});
-  if (propose.collectors != 0) {
-    const auto site = static_cast<SiteId>(std::countr_zero(propose.collectors));
+  if (!propose.collectors.empty()) {
+    const SiteId site = propose.collectors.lowest();
     if (site < node_.settings.sites)
       node_.transport.send(seats_.holder(shard, site), msg::Vouch{runner.info.id, propose.id, may_be_old});
   }

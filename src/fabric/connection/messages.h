@@ -45,7 +45,7 @@ struct Propose {
   Ballot ballot;
   uint32_t isn;
   Revision epoch;
-  uint16_t collectors;  // A bit for the site whose home is to be sent a Vouch, if any.
+  SiteSet collectors;   // The site whose home is to be sent a Vouch, if any.
   bool overrides;       // The witnesses have granted it.
   EtcdRevision claims;  // The host was chosen by the claims up to here.
 };

@@ -162,7 +162,7 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
 
 // For a host in our own site, the grants already travel toward it.
 void Rounds::name_collector(Round& round) {
-  round.collectors = 0;
+  round.collectors = {};
   const Peer* host = node_.peers.find(round.host);
   if (host == nullptr || host->info.site == node_.self.site) return;
   const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
@@ -172,7 +172,7 @@ void Rounds::name_collector(Round& round) {
       stamp_requests_.take(node_.now()))
     node_.transport.send(home->info.id, proposal_of(round));
   if (node_.now() - home->stamp_heard_at > kOfferLasts - 2 * kDeadline) return;
-  round.collectors = 1U << host->info.site;
+  round.collectors = SiteSet::only(host->info.site);
   node_.transport.send(round.ingress, msg::Proposed{round.request.id, round.id, round.host, round.ballot,
                                                     round.epoch, round.panel, home->info.id, home->stamp});
 }

@@ -45,7 +45,7 @@ class Rounds {
     SiteSet objected;                           // For a claim.
     EtcdRevision claims = EtcdRevision::kNone;  // By which its host was chosen. kNone if it follows a vote.
     NodeId rival = NodeId::kNone;
-    uint16_t collectors = 0;
+    SiteSet collectors;
     bool may_be_prolonged = false;  // Once, by a stall. A SYN's repeat can then use its votes.
     bool overrides = false;
     bool may_be_old = false;

@@ -93,6 +93,7 @@ void PeerHealth::apply_exceptions() {
     peer->deaf = exception.deaf;
     peer->weightless = exception.weightless;
     peer->echoes = exception.echoes;
+    peer->relieved = exception.relieved;
     if (peer->is_host && exception.contact == Contact::kDirect) with_hosts_heard.add(peer->info.site);
   }
   for (SiteId site = 0; site < settings_.sites; ++site) {

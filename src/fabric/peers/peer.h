@@ -48,6 +48,7 @@ struct Peer {
   bool deaf = false;
   bool weightless = false;
   bool echoes = false;
+  bool relieved = false;
   Health verdict = Health::kAlive;   // By its own listing, or else its site's.
   Health reviewed = Health::kAlive;  // What health() was at the last review.
   bool fell_with_site = false;       // A quorum has watched it since, and nobody has heard it.
@@ -82,9 +83,7 @@ struct Peer {
   // A forwarder's. It may be about to exit, and would be missed only 200 ms later.
   bool draining() const { return excepted && (closed & msg::kTakesNoPlayers) != 0; }
 
-  bool is_relieved() const {
-    return excepted && (is_host ? echoes && contact == Contact::kDirect : weightless);
-  }
+  bool is_relieved() const { return excepted && relieved; }
 
   // All but what the membership says.
   void serialize(Archive& archive);

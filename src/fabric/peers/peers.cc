@@ -16,15 +16,15 @@ Peer* Peers::learn(const NodeInfo& info, bool introduced) {
 
 // The first word replaces what the node's file says, which may name sites that the fabric does not have.
 void Peers::hear_of(msg::RollCall roll, size_t sites) {
-  if (roll.sites == 0 || sites > kMaxSites || roll.sites >> sites != 0) return;
+  if (roll.sites.empty() || sites > kMaxSites || !SiteSet::first(sites).includes(roll.sites)) return;
   Roll& known = own_settings_.heard_roll;
   own_settings_.sites = std::max(sites, known.sites.empty() ? size_t{own_site_} + 1 : own_settings_.sites);
-  if (roll.since >= known.since) known = {SiteSet::of_bits(roll.sites), roll.since};
+  if (roll.since >= known.since) known = {roll.sites, roll.since};
 }
 
 void Peers::on_membership(std::shared_ptr<const Membership> membership) {
   const Roll roll = membership->site_record.roll;
-  hear_of({roll.sites.bits(), roll.since}, membership->sites.size());
+  hear_of({roll.sites, roll.since}, membership->sites.size());
   on_members_changed(adopt(std::move(membership)));
 }
 
@@ -46,7 +46,7 @@ void Peers::learn_relays(const msg::View& view) {
 }
 
 void Peers::serialize(Archive& archive) {
-  msg::RollCall roll{own_settings_.heard_roll.sites.bits(), own_settings_.heard_roll.since};
+  msg::RollCall roll{own_settings_.heard_roll.sites, own_settings_.heard_roll.since};
   archive(roll);
   hear_of(roll, archive.count(own_settings_.sites));
   const size_t peers = archive.count(count());

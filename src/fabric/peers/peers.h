@@ -24,7 +24,7 @@ class Peers : public Addresses, public PeerHealth, public Reach {
   Peer* learn(const NodeInfo& info, bool introduced);
   // Rule 12: a node counts by the newest roll that it has heard of, from a list of so many `sites`.
   void hear_of(msg::RollCall roll, size_t sites);
-  msg::RollCall roll_call() const { return {own_settings_.roll().sites.bits(), own_settings_.roll().since}; }
+  msg::RollCall roll_call() const { return {own_settings_.roll().sites, own_settings_.roll().since}; }
   // No batch may be open, since retired peers are erased.
   void on_membership(std::shared_ptr<const Membership> membership);
   void apply(const msg::View& view) { apply(view, view.exceptions); }

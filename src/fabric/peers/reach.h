@@ -34,10 +34,10 @@ class Reach {
   bool has_only_lossy_links() const { return clocks_.awake() < lossy_until_; }
   // The two are in different sites, and every link into the host's is lossy.
   bool is_hard_to_reach(NodeId host, NodeId from) const {
-    if (hard_to_reach_ == 0) return false;
+    if (hard_to_reach_.empty()) return false;
     const Peer* to = addresses_.find(host);
     const Peer* sender = addresses_.find(from);
-    return to != nullptr && (hard_to_reach_ >> to->info.site & 1) != 0 &&
+    return to != nullptr && hard_to_reach_.has(to->info.site) &&
            (sender == nullptr || sender->info.site != to->info.site);
   }
   // Since it last had no quorum.
@@ -106,7 +106,7 @@ class Reach {
   Time lacked_quorum_at_{};
   Time had_quorum_at_{};
   Time lossy_until_{};
-  uint16_t hard_to_reach_ = 0;
+  SiteSet hard_to_reach_;
   Revision read_by_hosts_ = Revision::kNone;
   mutable uint64_t outsider_version_ = 0;
   mutable bool is_outsider_ = false;

@@ -50,7 +50,7 @@ class LastHoldCheck {
 
   // Before the agent makes a hold.
   void begin();
-  // Called once a beat. Nothing waits for the answers, since a forwarder may be dead or of an older release.
+  // Called once a beat. Nothing waits for the answers, since a forwarder may be dead.
   void ask();
   bool exposes_table(const Peer& from, const msg::LastHold& last);
   void serialize(Archive& archive) { archive(kept_, asks_until_, answered_); }

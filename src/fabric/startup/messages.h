@@ -17,8 +17,7 @@ using AboutVotes = mp_list<Behind, Bequest, Config, Copy, DepositKept, Finished,
 // It resets nobody.
 using AboutResets = mp_list<Brief, Closed, Finding, ForPlayer, Kept, NoWayBack, Witness, Witnessed>;
 // It is no monitor.
-using AboutMembers = mp_list<Changes, ChangesRead, Departed, Echo, Enrol, GetWaits, Introduce, SiteStrained,
-                             Strained, Waits, Who>;
+using AboutMembers = mp_list<Changes, ChangesRead, Departed, Echo, Enrol, GetWaits, Introduce, Waits, Who>;
 // These go only to a monitor, or answer what it never sends.
 using NeverDrawn = mp_list<Passed, PortsHeard, Returned, Verified>;
 
