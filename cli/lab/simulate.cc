@@ -1,6 +1,7 @@
 // `flowfabric simulate`: seeded runs of the whole protocol in virtual time.
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <iostream>
@@ -17,6 +18,7 @@ namespace sim = lab::sim;
 struct Options {
   sim::Campaign campaign;
   std::string kind;
+  std::string without;
   std::vector<std::string> allowed;
   std::vector<std::string> expected;
   bool trace = false;
@@ -43,12 +45,19 @@ sim::ExpectedFinding read_expected(const std::string& text) {
   return expected;
 }
 
+sim::Without read_without(const std::string& text) {
+  if (const std::optional<sim::Without> without = sim::Without::parse(text)) return *without;
+  throw CLI::ValidationError(
+      "--without", fmt::format("expected all, drawn or some of {}", fmt::join(kShortcutNames, ",")));
+}
+
 void simulate(Options options) {
   for (const std::string& text : options.allowed) options.campaign.allowed.insert(read_allowed(text));
   for (const std::string& text : options.expected) options.campaign.expected.push_back(read_expected(text));
   const auto* kind = std::ranges::find(sim::kKindNames, options.kind);
   if (kind != sim::kKindNames.end())
     options.campaign.kind = static_cast<sim::Kind>(kind - sim::kKindNames.begin());
+  options.campaign.without = read_without(options.without);
   if (options.trace) options.campaign.trace = &std::cout;
   const sim::CampaignResult result = sim::run_campaign(options.campaign);
   sim::write_report(result, std::cout);
@@ -72,6 +81,10 @@ void add_simulate(CLI::App& app) {
                           ->capture_default_str();
   command->add_option("--kind", options->kind, "Only this kind of run (default: each seed draws its own)")
       ->check(CLI::IsMember(std::vector<std::string>(sim::kKindNames.begin(), sim::kKindNames.end())));
+  command
+      ->add_option("--without", options->without,
+                   "Turn these shortcuts off: names, `all`, or `drawn` by each seed")
+      ->type_name("NAME,...");
   command->add_flag("--stop-at-first", campaign.stop_at_first, "Stop at the first broken promise");
   // Lets a search go past the open bugs, and still fail for any other; there is no gain to measure. It is off
   // since a broken promise is a failure. Use it only to look for new bugs: see

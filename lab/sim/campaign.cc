@@ -41,11 +41,12 @@ void write_totals(std::string_view title, const Tally& tally, bool one_fault, st
 }
 
 void write_findings(const Outcome& outcome, std::ostream& out) {
+  const std::string without = outcome.forgone.any() ? " --without " + names_of(outcome.forgone) : "";
   for (const Finding& finding : outcome.findings) {
     const char* label = outcome.fails(finding) ? "BROKEN" : "LATE";
     out << fmt::format(
-        "{} --seed {} --kind {} [{}] {}{}\n", label, outcome.seed,
-        kKindNames[static_cast<size_t>(outcome.kind)], name_of(finding.breach), finding.detail,
+        "{} --seed {} --kind {}{} [{}] {}{}\n", label, outcome.seed,
+        kKindNames[static_cast<size_t>(outcome.kind)], without, name_of(finding.breach), finding.detail,
         finding.known_issue.empty() ? "" : fmt::format(" (known issue: {})", finding.known_issue));
   }
 }
@@ -88,7 +89,7 @@ CampaignResult run_campaign(const Campaign& campaign) {
   std::atomic<uint64_t> started = 0;
   const auto work = [&] {
     for (uint64_t index = started++; index < campaign.runs; index = started++) {
-      Outcome outcome = run(campaign.first_seed + index, campaign.kind, campaign.trace);
+      Outcome outcome = run(campaign.first_seed + index, campaign.kind, campaign.trace, campaign.without);
       const std::lock_guard lock(mutex);
       result.add(std::move(outcome), campaign);
       if (campaign.stop_at_first && result.failures > 0) started = campaign.runs;

@@ -28,6 +28,7 @@ struct Campaign {
   RunsByIssue allowed;               // Likewise for these alone, each in so many runs at most.
   std::vector<ExpectedFinding> expected;  // Likewise, but it fails if one of them does not show.
   std::ostream* trace = nullptr;
+  Without without{};
 };
 
 struct CampaignResult {

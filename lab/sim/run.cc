@@ -21,7 +21,8 @@ void add_breaches(Breaches& total, const Breaches& more) {
 
 class Run {
  public:
-  Run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace) : world_(seed, kind, trace) {}
+  Run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace, const Without& without)
+      : world_(seed, kind, trace, without) {}
 
   void play() {
     world_.findings.collect();
@@ -45,7 +46,10 @@ class Run {
       if (connection.established) ++tally.established;
       if (connection.ended) ++tally.ends[static_cast<size_t>(connection.end)];
     }
-    Outcome outcome{.seed = seed, .kind = world_.plan.kind, .digest = world_.timeline.digest()};
+    Outcome outcome{.seed = seed,
+                    .kind = world_.plan.kind,
+                    .forgone = world_.plan.settings.forgone,
+                    .digest = world_.timeline.digest()};
     for (const Finding& finding : world_.findings.all()) {
       Breaches& breaches = world_.plan.has_one_fault() ? tally.under_one_fault : tally.under_overlap;
       Count& count = breaches[static_cast<size_t>(finding.breach)];
@@ -124,8 +128,8 @@ void Tally::add(const Tally& other) {
   counters.add(other.counters);
 }
 
-Outcome run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace) {
-  Run one(seed, kind, trace);
+Outcome run(uint64_t seed, std::optional<Kind> kind, std::ostream* trace, const Without& without) {
+  Run one(seed, kind, trace, without);
   one.play();
   return one.outcome(seed);
 }

@@ -34,18 +34,22 @@ struct Tally {
 struct Outcome {
   uint64_t seed = 0;
   Kind kind = Kind::kMixed;
+  Shortcuts forgone{};
   uint64_t digest = 0;            // Of every datagram and packet that the product sent, and when.
   std::vector<Finding> findings;  // The first of each sort.
   Tally tally;
 
-  // Under overlapping faults a missed deadline is only counted.
-  bool fails(const Finding& finding) const { return is_wrong_answer(finding.breach) || has_one_fault(kind); }
+  // Under overlapping faults, or without a shortcut that a deadline needs, a missed one is only counted.
+  bool fails(const Finding& finding) const {
+    return is_wrong_answer(finding.breach) || (has_one_fault(kind) && !may_miss_deadlines(forgone));
+  }
   bool held() const {
     return std::ranges::none_of(findings, [this](const Finding& one) { return fails(one); });
   }
 };
 
 // The same seed and kind always give the same run. `trace` may be null.
-Outcome run(uint64_t seed, std::optional<Kind> kind = std::nullopt, std::ostream* trace = nullptr);
+Outcome run(uint64_t seed, std::optional<Kind> kind = std::nullopt, std::ostream* trace = nullptr,
+            const Without& without = {});
 
 }  // namespace ff::lab::sim

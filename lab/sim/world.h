@@ -9,8 +9,8 @@
 namespace ff::lab::sim {
 
 struct World {
-  World(uint64_t seed, std::optional<Kind> kind, std::ostream* trace)
-      : timeline(seed, trace), plan(draw_plan(timeline.random(Chance::kPlan), kind)) {}
+  World(uint64_t seed, std::optional<Kind> kind, std::ostream* trace, const Without& without = {})
+      : timeline(seed, trace), plan(draw_plan(timeline.random(Chance::kPlan), kind, without)) {}
 
   World(uint64_t seed, Plan fixed, std::ostream* trace = nullptr)
       : timeline(seed, trace), plan(std::move(fixed)) {}

@@ -35,10 +35,19 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   return plan;
 }
 
+inline Plan without_named_shortcuts(Plan plan) {
+  const char* names = std::getenv("WITHOUT");
+  plan.settings.forgone |= Without::parse(names != nullptr ? names : "").value().named;
+  if (plan.host_settings) plan.host_settings->forgone = plan.settings.forgone;
+  return plan;
+}
+
 // The safety checks throw from within run_for(). With TRACE set in the environment, the run is printed.
+// WITHOUT turns the shortcuts that it names off.
 struct Stage {
   explicit Stage(Plan plan, uint64_t seed = 1)
-      : world(seed, std::move(plan), std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
+      : world(seed, without_named_shortcuts(std::move(plan)),
+              std::getenv("TRACE") != nullptr ? &std::cout : nullptr) {
     players.settle();
     progress.require_started();
   }

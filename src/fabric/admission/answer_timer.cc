@@ -19,6 +19,7 @@ Duration farthest_round_trip(const Node& node) {
 
 // An agent in another site if there is one, since a site's nodes may fail together.
 const Peer* choose_backstop(const Node& node, NodeId silent_host) {
+  if (!node.settings.takes(Shortcut::kBackstop)) return nullptr;
   const Peer* silent = node.peers.find(silent_host);
   for (size_t step = 1; step <= node.settings.sites; ++step) {
     const auto site = static_cast<SiteId>((node.self.site + step) % node.settings.sites);
@@ -85,6 +86,7 @@ bool AnswerTimer::may_defer(const Answer& answer) const {
 }
 
 bool AnswerTimer::is_better_repeated(const Answer& answer) const {
+  if (!node_.settings.takes(Shortcut::kLeftSyns)) return false;
   const Duration waited = node_.now() - answer.received;
   if (waited < 2 * node_.peers.roll_round_trip() + kBeat) return false;
   const Time came = node_.clocks.awake() - waited;

@@ -1,6 +1,7 @@
 // What a node's state machines are told about their own node.
 #pragma once
 
+#include "fabric/base/shortcuts.h"
 #include "membership/panels.h"
 #include "membership/service_change.h"
 #include "membership/site_set.h"
@@ -34,7 +35,10 @@ struct Settings {
   // check can serve. It is off since each reply then crosses one more machine. Turn it on in clouds and on
   // rented servers: see journal/replies-by-forwarder.md.
   SiteSet exit_sites{};
-  Roll heard_roll{};  // The newest that the node has heard of, if any.
+  Roll heard_roll{};    // The newest that the node has heard of, if any.
+  Shortcuts forgone{};  // Only the simulator sets any.
+
+  bool takes(Shortcut shortcut) const { return !forgone[static_cast<size_t>(shortcut)]; }
 
   // For verdicts, and for being in touch. Votes and lookups count by Seats::panel().
   Roll roll() const { return heard_roll.sites.empty() ? Roll{SiteSet::first(sites)} : heard_roll; }

@@ -340,6 +340,7 @@ void Openings::pursue(Opening& opening) {
 // The trouble may be this site's own. Another can then open the flow, or refuse it, even if this one fails.
 void Openings::pass_to_another_site(Opening& opening) {
   if (std::exchange(opening.pass_at, Time::max()) == Time::max()) return;
+  if (!node_.settings.takes(Shortcut::kPassedOpenings)) return;
   if (opening.chosen || !node_.peers.has_quorum() || !node_.load.may_resend()) return;
   if (!opening.key.flow.is_tcp() && opening.answer.isn == msg::kStranded) return;  // Only we know that.
   Peer* nearest = nullptr;
@@ -403,7 +404,7 @@ void Openings::on_admitted(uint64_t id, Route route) {
   cache_.put(key, route);
   // The tuple needs one place, however often it is opened.
   if (CachedRoute* cached = cache_.find(key)) std::swap(cached->share, opening->share);
-  if (key.flow.is_tcp() && opening->answer.repeated)
+  if (key.flow.is_tcp() && opening->answer.repeated && node_.settings.takes(Shortcut::kLastTries))
     last_tries_.push_back(
         {key, opening->answer.isn, std::min(node_.now() + kFailureKnownWithin, opening->deadline())});
   if (key.flow.is_tcp() && opening->asked_twice) second_copies_.begin(key, route);

@@ -137,7 +137,8 @@ NodeId Rounds::choose_host(const Key& key, const msg::Open& request, NodeId ingr
                                                                                     : NodeId::kNone;
   }
   // Only this runner knows what is overdue here, and an address's flows must agree.
-  const bool avoids_overdue = key.flow.is_tcp() && !address_key(node_, key.flow);
+  const bool avoids_overdue =
+      node_.settings.takes(Shortcut::kOverdueSites) && key.flow.is_tcp() && !address_key(node_, key.flow);
   return ff::choose_host(node_, key, ingress, known, [&](NodeId host) {
     return peers.may_be_retired(host) ||
            (avoids_overdue && overdue_sites_.missing(peers.find(host)->info.site));
@@ -164,7 +165,8 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
 void Rounds::name_collector(Round& round) {
   round.collectors = {};
   const Peer* host = node_.peers.find(round.host);
-  if (host == nullptr || host->info.site == node_.self.site) return;
+  if (host == nullptr || host->info.site == node_.self.site || !node_.settings.takes(Shortcut::kOffers))
+    return;
   const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
   if (home == nullptr || !node_.peers.alive(*home)) return;
   // Stamps come with grants, so a home outside the panel has to be asked for one.

@@ -5,6 +5,7 @@
 namespace ff {
 
 void RoutePush::on_membership(const Membership& membership) {
+  if (!node_.settings.takes(Shortcut::kPushedRoutes)) return;
   note_restarts(membership);
   const auto is_recent = [&](const Restart& restart) {
     return node_.now() - restart.noticed_at <= kRestartsTogetherWithin;

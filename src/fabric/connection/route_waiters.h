@@ -14,7 +14,8 @@ class RouteWaiters {
   explicit RouteWaiters(Node& node) : node_(node) {}
 
   void add(const Peer& ingress, const Flow& flow) {
-    if (newer_.size() < kMostWaiting) newer_[flow] = ingress.info.id;
+    if (newer_.size() < kMostWaiting && node_.settings.takes(Shortcut::kRouteWaiters))
+      newer_[flow] = ingress.info.id;
   }
   void tell(const Flow& flow, Route route) {
     for (Generation* generation : {&newer_, &older_}) {

@@ -19,7 +19,7 @@ class SlowRunners {
     record.overdue_at = node_.clocks.awake();
   }
   void on_answer(NodeId runner, uint64_t opening) {
-    if (records_.empty()) return;
+    if (records_.empty() || !node_.settings.takes(Shortcut::kSlowRunners)) return;
     const auto found = records_.find(runner);
     if (found != records_.end() && opening <= found->second.newest_overdue)
       found->second.answered_late_at = node_.clocks.awake();

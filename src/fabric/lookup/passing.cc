@@ -78,6 +78,7 @@ bool Passing::follow_hint(Case& open_case) {
 
 // With no home to say where the host is, the home in its site still lies on the packets' way.
 void Passing::pass_to_every_site(Case& open_case) {
+  if (!node_.settings.takes(Shortcut::kPacketsToEverySite)) return;
   SiteSet own;
   own.add(node_.self.site);
   open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {

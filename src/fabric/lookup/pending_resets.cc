@@ -76,6 +76,7 @@ NodeId PendingResets::see_again(const Key& key, uint32_t ack, Time seen_at, bool
 }
 
 bool PendingResets::add(const Key& key, const Sighting& sighting) {
+  if (!node_.settings.takes(Shortcut::kPendingResets)) return false;
   if (clients_.size() >= kMostClients || lacks_verdict(sighting.host)) return false;
   const uint64_t id = append(key, {sighting, node_.now(), {}, NodeId::kNone, State::kAsked});
   ask(id, clients_.back(), key.shard);

@@ -70,8 +70,9 @@ void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
 
 void Depositor::on_bequest(Peer& keeper, const msg::Bequest& bequest) {
   if (bequest.shard >= deposits_.size()) return;
-  node_.transport.send(keeper, msg::Heir{bequest.shard, bequest.id, !has_granted_});
-  if (has_granted_) return;
+  const bool agrees = !has_granted_ && node_.settings.takes(Shortcut::kHeirs);
+  node_.transport.send(keeper, msg::Heir{bequest.shard, bequest.id, agrees});
+  if (!agrees) return;
   std::vector<Inherited>& inherited = inherited_[bequest.shard];
   const auto is_same = [&](const Inherited& one) {
     return one.keeper == keeper.info.id && one.cover.held_at == bequest.cover.held_at &&
@@ -140,7 +141,7 @@ void Depositor::survey_hosts() {
   keepers_.clear();
   absl::erase_if(started_, [&](NodeId host) { return node_.peers.retired(host); });
   for (size_t step = 0; step < node_.settings.sites; ++step) {
-    const bool keeps = keepers_.empty();
+    const bool keeps = keepers_.empty() && node_.settings.takes(Shortcut::kDeposits);
     for (const HostRecord& host : *membership.sites[(node_.self.site + step) % node_.settings.sites].hosts) {
       const NodeId id = host.node.id;
       const bool alive = node_.peers.alive(id);

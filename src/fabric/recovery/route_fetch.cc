@@ -44,7 +44,7 @@ bool RouteFetch::inherits(ShardId shard) const {
 }
 
 Time RouteFetch::tick() {
-  if (!begun_) return Time::max();
+  if (!begun_ || !node_.settings.takes(Shortcut::kFetchedRoutes)) return Time::max();
   return sweep_.run(node_,
                     [this](ShardId shard) { return inherits(shard) || transfers_.awaits_homes(shard); });
 }

@@ -232,7 +232,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   ask_homes(shard, transfer, nearest_first);
   if (caught_up(shard)) return;
   if (!can_catch_up(shard, transfer, Health::kAlive)) {
-    ask_sole_witnesses(shard, transfer);
+    if (node_.settings.takes(Shortcut::kSoleWitnesses)) ask_sole_witnesses(shard, transfer);
     ask_lender(shard, transfer);
   }
   if (!transfer.hosts && !can_catch_up(shard, transfer, Health::kSuspect)) {
@@ -247,7 +247,7 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);
   lists_awaited_ += transfer.lists_awaited;
-  vote_early_if_safe(shard, transfer);
+  if (node_.settings.takes(Shortcut::kEarlyVotes)) vote_early_if_safe(shard, transfer);
 }
 
 // Their own word that they are behind would take a round trip, and the next homes' another.
@@ -310,6 +310,7 @@ void Transfers::ask_lender(ShardId shard, Transfer& transfer) {
   // A rebuild brings the routes that our own ledger has missed, but must wait for a suspect home's verdict.
   const auto is_suspect = [&](SiteId site) { return seats_.health(shard, site) == Health::kSuspect; };
   if (vote_log_.can_recall(shard) && seats_.panel(shard).voters.count(is_suspect) == 0) return;
+  if (!vote_log_.can_recall(shard) && !node_.settings.takes(Shortcut::kLentLedgers)) return;
   const std::span<const Line> lines = vote_log_.lines_to_ask(shard);
   if (transfer.lines_passed >= lines.size()) return;
   const Line& line = lines[transfer.lines_passed];

@@ -14,7 +14,7 @@ class SecondCopies {
 
   void begin(const Key& key, Route route) {
     if (Connection* earlier = connections_.find(key.flow)) connections_.erase(*earlier);
-    if (connections_.size() == kMostConnections) return;
+    if (connections_.size() == kMostConnections || !node_.settings.takes(Shortcut::kSecondCopies)) return;
     Connection& connection = connections_.add(key);
     connection.route = route;
     connection.ends = node_.now() + kLinger;

@@ -159,7 +159,7 @@ void Transport::seal_and_send(Batch& batch, bool pings) {
   const Bytes datagram = sealer_.seal(batch.writer, header);
   ports_.send_datagram(address_of(to.info, self_.site), datagram);
   const bool is_copied = to.info.site != self_.site && batch.channel != Channel::kLiveness &&
-                         !batch.empty() &&
+                         !batch.empty() && settings_.takes(Shortcut::kDoubledDatagrams) &&
                          watch_.copies().take_copy(clocks_.now(), datagram.size(), peers_.count());
   if (is_copied) ports_.send_datagram(to.info.wan_address, datagram);
   if (batch.urgent) ports_.knock(address_of(to.info, self_.site), datagram);
