@@ -666,3 +666,4 @@ Entries from before 0.5.0 use these names:
 - [The real-time tests get a strict form](strict-tests.md) (0.5.1)
 - [A test of the agent's repairs failed by chance](flushed-rules-by-chance.md) (0.5.1)
 - [The trial of limits refused its own ordinary players](trial-of-limits.md) (0.5.1)
+- [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)

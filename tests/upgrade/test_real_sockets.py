@@ -4,6 +4,7 @@ OLD_FLOWFABRIC=PROGRAM PYTHONPATH=tests/kernel pytest -s tests/upgrade
 """
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -37,16 +38,18 @@ def let_in(crowd: Crowd, players: int) -> None:
     wait_until(lambda: len(crowd.players) >= wanted, "more players come")
 
 
-def stop(configs: list[str]) -> None:
-    """As `systemctl stop` does."""
+def stop(configs: list[str], how: signal.Signals = signal.SIGTERM) -> None:
+    """As `systemctl stop` does, or with SIGKILL as a crash."""
     for process in [one for config in configs for one in processes_that_mention(config)]:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(process, signal.SIGTERM)
+            os.kill(process, how)
     wait_until(lambda: not any(map(processes_that_mention, configs)), "the nodes have stopped")
 
 
 def test_the_changelogs_upgrade(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(harness, "PROGRAM", os.environ["OLD_FLOWFABRIC"])
+    """An agent crashes before each step, and comes back as the program that is installed just then."""
+    old_program = os.environ["OLD_FLOWFABRIC"]
+    monkeypatch.setattr(harness, "PROGRAM", old_program)
     with LabWithOwnNodes(tmp_path, "--bgp") as lab:
         forwarders, agents = (
             {f"{role} {node['site']} {node['number']}": node["config"] for node in lab.info[role + "s"]}
@@ -62,6 +65,19 @@ def test_the_changelogs_upgrade(tmp_path: Path, monkeypatch: pytest.MonkeyPatch)
             claims = {one["port"]: one["host"] for one in json.loads(operate("claim", "list", "--json"))}
             return files, [backend["weight"] for backend in backends], claims
 
+        def start(program: str, role: str, nodes: dict[str, str]) -> None:
+            for place, config in nodes.items():
+                lab.start(place, program, role, "--config", config)
+            for place, config in nodes.items():
+                lab.wait_for_port(place, lab.fabric_port({"config": config}, "admin"))
+
+        victims = itertools.cycle(agents.items())
+
+        def crash_an_agent(installed: str) -> None:
+            place, config = next(victims)
+            stop([config], signal.SIGKILL)
+            start(installed, "agent", {place: config})
+
         lab.serve_echo()
         lab.do("backend_weight", site=1, backend=0, weight=170)
         lab.do("backend_claim", site=2, backend=1, port=7001)
@@ -72,15 +88,17 @@ def test_the_changelogs_upgrade(tmp_path: Path, monkeypatch: pytest.MonkeyPatch)
             before = stored()
             assert 170 in before[1]
             assert 7001 in before[2]
-            for role, nodes in (("agent", agents), ("forwarder", forwarders)):
-                for place, config in nodes.items():
-                    assert lab.start(place, PROGRAM, role, "--config", config, "--take-over").wait(30) == 1
-                    assert processes_that_mention(config), "the old process goes on"
-                    stop([config])
-                    lab.start(place, PROGRAM, role, "--config", config)
-                    lab.wait_for_port(place, lab.fabric_port({"config": config}, "admin"))
-                    wait_until(lambda: json.loads(operate("status", "--json"))["can_lose_a_site"], "yes")
-                    let_in(crowd, 100)
+            crash_an_agent(old_program)
+            let_in(crowd, 200)
+            stop(list(forwarders.values()))
+            assert json.loads(operate("forwarder", "list", "--json")) == []
+            crash_an_agent(old_program)
+            crash_an_agent(PROGRAM)
+            stop(list(agents.values()))
+            start(PROGRAM, "agent", agents)
+            crash_an_agent(PROGRAM)
+            start(PROGRAM, "forwarder", forwarders)
+            crash_an_agent(PROGRAM)
             everybody = lab.info["forwarders"] + lab.info["backends"]
             wait_until(lambda: all(lab.status(node)["ready"] for node in everybody), "all are back")
             let_in(crowd, 300)
