@@ -93,6 +93,9 @@ add_test(NAME bench.engine COMMAND flowfabric-bench engine --millions 1 --packet
 add_test(NAME bench.capacity COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_capacity.py)
 add_test(NAME bench.cost COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_cost.py)
 add_test(NAME scripts.known_issues COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_known_issues_check.py)
+add_test(NAME drill.slow_motion COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_slow_motion.py)
+set_tests_properties(drill.slow_motion PROPERTIES LABELS drill PROCESSORS 4 TIMEOUT 900 COST 30
+                     ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
 set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 400
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <fstream>
 #include <iostream>
 
@@ -15,11 +16,13 @@ namespace ff::cli {
 namespace {
 
 constexpr int kBySignal = 128;
+constexpr double kMostSlowing = 1000;
 
 struct Arguments {
   std::filesystem::path scenario;
   std::optional<int64_t> seed;
   double scale = 1;
+  std::optional<double> slowed_by = 1;  // None for `auto`.
   bool plan = false;
   bool allows_known_issues = false;
   bool allows_excused = false;
@@ -32,6 +35,17 @@ struct Arguments {
   std::filesystem::path part;
   std::vector<std::filesystem::path> parts;
 };
+
+std::optional<double> slowing_of(const std::string& text) {
+  if (text == "auto") return std::nullopt;
+  double factor = 0;
+  const char* end = text.data() + text.size();
+  const bool is_valid =
+      std::from_chars(text.data(), end, factor).ptr == end && factor >= 1 && factor <= kMostSlowing;
+  if (!is_valid)
+    throw InputError(fmt::format("--slow: must be auto, or a number from 1 to {}", kMostSlowing));
+  return factor;
+}
 
 // A mistake in an output's path must not surface only after the run. An earlier run's output must not survive
 // one that fails, either.
@@ -65,7 +79,7 @@ int publish(const nlohmann::ordered_json& report, const Arguments& arguments) {
 
 int take_part(const lab::Scenario& scenario, const Arguments& arguments) {
   const lab::Invitation invitation{lab::read_hosts(arguments.hosts, scenario), arguments.machine,
-                                   arguments.start_s};
+                                   arguments.start_s, arguments.slowed_by.value_or(1)};
   if (const size_t count = invitation.hosts.machines.size(); arguments.machine >= count) {
     throw InputError(
         fmt::format("--machine: {} lists machines 0 to {}", arguments.hosts.string(), count - 1));
@@ -85,7 +99,15 @@ int merge(const Arguments& arguments) {
   return publish(lab::judge_drill(scenario, whole, arguments.options.html), arguments);
 }
 
-int drill(const Arguments& arguments) {
+int drill(Arguments arguments) {
+  const bool is_spread = !arguments.hosts.empty();
+  if (is_spread && !arguments.slowed_by)
+    throw InputError("--slow: with --hosts it must be a number, the same on every machine");
+  std::optional<lab::SlowMotion> slow_motion;
+  if (arguments.slowed_by != 1 && !arguments.plan) {
+    arguments.options.slow_motion = &slow_motion.emplace(
+        arguments.slowed_by, is_spread ? std::optional(arguments.start_s) : std::nullopt);
+  }
   lab::Scenario scenario = lab::read_scenario(arguments.scenario);
   if (arguments.seed) scenario.seed = *arguments.seed;
   lab::scale_scenario(scenario, arguments.scale);
@@ -94,7 +116,7 @@ int drill(const Arguments& arguments) {
     return 0;
   }
   prepare_outputs(arguments);
-  if (!arguments.hosts.empty()) return take_part(scenario, arguments);
+  if (is_spread) return take_part(scenario, arguments);
   return publish(lab::run_drill(scenario, arguments.options), arguments);
 }
 
@@ -165,6 +187,11 @@ void add_drill_command(CLI::App& app) {
   command.add_option("--seed", arguments->seed, "In place of the scenario's seed")
       ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
   command.add_option("--scale", arguments->scale, "Multiplies the load, and the floors that follow from it");
+  command
+      .add_option_function<std::string>(
+          "--slow", [arguments](const std::string& text) { arguments->slowed_by = slowing_of(text); },
+          "Run every clock K times slower, or with auto as much slower as the machine needs")
+      ->type_name("K|auto");
   command.add_option("--history", options.history, "Keep what clients and servers saw, as CSV")
       ->type_name("DIR");
   command.add_flag("--plan", arguments->plan, "Only check the scenario, and list what would happen");

@@ -54,7 +54,10 @@ class Drill {
     const RelayFigures unloaded = fleet_.relay_figures();
     const Time opening = traffic_.open_standing();
     std::optional<StandstillWatch> watch;
-    if (stage_.hosts == nullptr) watch.emplace(opening);
+    // A clock with no fixed pace has itself waited for the stalls.
+    const SlowMotion* slow_motion = stage_.options.slow_motion;
+    if (stage_.hosts == nullptr && (slow_motion == nullptr || slow_motion->fixed_factor()))
+      watch.emplace(opening);
     await_standing(opening);
     run_timed_part();
     while (!traffic_.settled()) advance();
@@ -134,11 +137,13 @@ class Drill {
     }
     const Time end = zero_ + from_ms(scenario_.duration_ms);
     show_progress(zero_, traffic_.progress(), end);
+    last_meters_ = before;
+    watch_busiest_node(zero_, end);
     bool over = false;
     agenda_.add(end, [&] { over = true; });
     while (!over) advance();
     traffic_.stop_clock();
-    measure_costs(fleet_, before, scenario_.duration_ms, measured_);
+    measure_costs(fleet_, before, measured_);
   }
 
   void advance() {
@@ -187,6 +192,15 @@ class Drill {
     measured_.worst_event_lateness = std::max(measured_.worst_event_lateness, lab_now() - due);
   }
 
+  // Second by second. The last takes in what is left over.
+  void watch_busiest_node(Time from, Time end) {
+    const Time to = from + 2s > end ? end - 1us : from + 1s;
+    agenda_.add(to, [=, this] {
+      measure_busiest_node(fleet_, last_meters_, measured_);
+      if (to + 1s <= end) watch_busiest_node(to, end);
+    });
+  }
+
   // Prints what happens in the next period, and so on until the end.
   void show_progress(Time from, const Progress& before, Time end) {
     const Duration period = scenario_.duration_ms > 120'000 ? 10s : 1s;
@@ -212,6 +226,7 @@ class Drill {
   Agenda agenda_;
   Time zero_;
   Traffic::EventId outside_fault_ = 0;
+  Meters last_meters_;
   Measurements measured_;
 };
 
@@ -235,7 +250,8 @@ Part run_on(const Scenario& scenario, const DrillOptions& options, const Invitat
 
   Workspace workspace;
   const Stage stage = set_stage(scenario, options, workspace, invitation);
-  say(fmt::format("{}, on {}", heading(scenario, stage.layout), stage.address.to_string()));
+  say(fmt::format("{}, on {}{}", heading(scenario, stage.layout), stage.address.to_string(),
+                  options.slow_motion != nullptr ? ", in slow motion" : ""));
   Party party = invitation != nullptr ? Party(*invitation, scenario, stage.timeline, doze) : Party();
   try {
     Part part = Drill(stage, party).run();

@@ -6,14 +6,16 @@
 #include <stdexcept>
 
 #include "lab/drill/part.h"
+#include "lab/fleet/slow_motion.h"
 #include "lab/spread/party.h"
 
 namespace ff::lab {
 
 struct DrillOptions {
-  std::filesystem::path history;       // Empty: none is kept.
-  std::filesystem::path html;          // Empty: no page is written.
-  std::filesystem::path node_program;  // Empty: the flowfabric beside this program.
+  std::filesystem::path history;            // Empty: none is kept.
+  std::filesystem::path html;               // Empty: no page is written.
+  std::filesystem::path node_program;       // Empty: the flowfabric beside this program.
+  const SlowMotion* slow_motion = nullptr;  // None in real time.
   bool pin_forwarders = false;
   bool keep_logs = false;  // They are always kept if the promises did not hold.
   // 0: chosen from the load and the cores.

@@ -8,6 +8,8 @@ namespace ff::lab {
 
 // Totals since the start.
 struct Meters {
+  Time at;
+  Nanos real_at{};
   std::vector<double> node_cpu_s;
   Usage etcd;
   double lab_cpu_s = 0;
@@ -16,8 +18,11 @@ struct Meters {
 };
 
 Meters read_meters(const Fleet& fleet);
-// Enters what has been used since `before`, which was read `duration_ms` ago.
-void measure_costs(Fleet& fleet, const Meters& before, double duration_ms, Measurements& measured);
+// Enters what has been used since `before`.
+void measure_costs(Fleet& fleet, const Meters& before, Measurements& measured);
+// Enters the busiest node's cores since `last`, if that is the most so far, and reads the nodes' part of it
+// anew.
+void measure_busiest_node(const Fleet& fleet, Meters& last, Measurements& measured);
 // Enters the nodes' counters, and what is left in their tables.
 void read_nodes(Fleet& fleet, Measurements& measured);
 

@@ -144,6 +144,7 @@ std::string render_page(const nlohmann::ordered_json& report, const Outcome& out
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
 <title>{0}: {1}</title><style>{2}</style>
 <h1>{0}, seed {3}: <span class="{1}">{1}</span></h1>
+<p>{8}</p>
 {7}
 <h2>Site by site</h2>
 <p>Each row shows the players that the router was sending to that site. Upright lines are events; dark ones befall a whole site. The red line is the limit.</p>
@@ -155,7 +156,8 @@ std::string render_page(const nlohmann::ordered_json& report, const Outcome& out
                      html_escaped(report.at("name")), report.at("verdict").get<std::string>(), kStyle,
                      report.at("seed").dump(),
                      plots(outcome, timeline, report.at("duration_ms").get<double>() / 1000),
-                     html_escaped(summarize(report)), first_events(timeline), render_promises(report));
+                     html_escaped(summarize(report)), first_events(timeline), render_promises(report),
+                     describe_slow_motion(report));
 }
 
 }  // namespace ff::lab

@@ -45,10 +45,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleCost, cpu_s, busiest_cpu_s, rss_bytes, co
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayFigures, datagrams, bytes, lost, overflowed, late)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFigures, count, cores, busy_cores, busiest_share, clock_error,
                                    start_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowMotionFigures, factor, busiest_node_cores)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, forwarders, agents, etcd, lab_cpu_s, wide_area_bytes, relay,
                                    events, worst_event_lateness, longest_catch_up, unfinished_chores,
                                    unseen_faults, votes_left, holds_left, refusals_in_overload, machines,
-                                   void_reason)
+                                   slow_motion, void_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Part, run, seed, scale, machine, machines, dark_machines, tally,
                                    measurements)
 
@@ -85,6 +86,8 @@ void add(Measurements& sum, const Measurements& other) {
     add(sum.*role, other.*role);
   }
   add(sum.machines, other.machines);
+  sum.slow_motion.busiest_node_cores =
+      std::max(sum.slow_motion.busiest_node_cores, other.slow_motion.busiest_node_cores);
   sum.lab_cpu_s += other.lab_cpu_s;
   std::ranges::transform(sum.wide_area_bytes, other.wide_area_bytes, sum.wide_area_bytes.begin(),
                          std::plus());

@@ -93,6 +93,8 @@ Json figures_of(Json figures, const Series& series, const Measurements& m) {
                          {"longest_stall_ms", to_ms(m.longest_stall)},
                          {"clock_error_ms", to_ms(m.machines.clock_error)},
                          {"start_ms", to_ms(m.machines.start_time)}};
+  figures["slow_motion"] = {{"factor", m.slow_motion.factor},
+                            {"busiest_node_cores", m.slow_motion.busiest_node_cores}};
   figures["hosts"] = {{"busiest_share", static_cast<double>(m.agents.most_opened) /
                                             std::max(1.0, agents.at("opened_connections").get<double>())},
                       {"unused", m.agents.unused}};
@@ -213,6 +215,14 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
   return report;
 }
 
+std::string describe_slow_motion(const Json& report) {
+  const double factor = report.at("slow_motion").at("factor");
+  if (factor == 1) return "";
+  return fmt::format(
+      "slow motion: the clock ran {:.3g} times slower, and the busiest node used {:.2f} of a core\n", factor,
+      report.at("slow_motion").at("busiest_node_cores").get<double>());
+}
+
 std::string summarize(const Json& report) {
   std::string text;
   for (const char* key : {"connections", "added_delay_ms", "fabric_delay_ms", "bystander_delay_ms",
@@ -238,6 +248,7 @@ std::string summarize(const Json& report) {
   }
   if (const double still_ms = report.at("machines").at("standstill_ms"); still_ms > 0)
     text += fmt::format("the machine stood still for {:.0f} ms in all\n", still_ms);
+  text += describe_slow_motion(report);
   if (report.contains("void_reason")) text += report.at("void_reason").get<std::string>() + "\n";
   text += fmt::format("missed, excused or not: {}\n", pairs_of(report.at("missed")));
   text += "verdict: " + report.at("verdict").get<std::string>();

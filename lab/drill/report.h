@@ -26,6 +26,11 @@ struct MachineFigures {
   Duration start_time{};  // Until the fabric was ready.
 };
 
+struct SlowMotionFigures {
+  double factor = 1;              // Real seconds for each of the drill's.
+  double busiest_node_cores = 0;  // The most CPU seconds that one node used in one of those.
+};
+
 // What the drill measures itself, over the timed part.
 struct Measurements {
   RoleCost forwarders;
@@ -45,6 +50,7 @@ struct Measurements {
   uint64_t holds_left = 0;
   uint64_t refusals_in_overload = 0;  // See lab/fleet/overloads.h.
   MachineFigures machines;
+  SlowMotionFigures slow_motion;
   std::string void_reason;       // One machine's own, which the sum of many would hide.
   std::vector<Gap> standstills;  // Since the first connection. A drill on several machines knows none.
   Duration longest_stall{};      // Of any one core. Nor does it know this.
@@ -61,6 +67,9 @@ nlohmann::ordered_json make_report(const Scenario& scenario, const Outcome& outc
 
 // The missed deadlines that a perfect fabric would have missed too.
 uint64_t count_excused(const nlohmann::ordered_json& report);
+
+// A line for a person, or nothing for a run in real time.
+std::string describe_slow_motion(const nlohmann::ordered_json& report);
 
 // A few lines for a person, ending with the verdict.
 std::string summarize(const nlohmann::ordered_json& report);

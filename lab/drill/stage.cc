@@ -71,6 +71,7 @@ FleetOptions fleet_options(const Stage& stage, Traffic& traffic, std::function<v
       .folder = stage.folder,
       .forwarder_cores = stage.forwarder_cores,
       .nicer_by = stage.nicer_by,
+      .slow_motion = options.slow_motion,
       .surroundings = {{std::string(kServiceV4), std::string(kServiceV6)},
                        traffic.gateways(),
                        {traffic.router()}},

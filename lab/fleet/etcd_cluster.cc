@@ -60,12 +60,13 @@ json ask(const Endpoint& member, std::string_view path, const json& body) {
 
 EtcdCluster::EtcdCluster(const Scenario& scenario, std::vector<MemberPlace> members,
                          std::filesystem::path folder, const Network& network, Processes& processes,
-                         size_t machine)
+                         size_t machine, const SlowMotion* slow_motion)
     : members_(std::move(members)),
       machine_(machine),
       folder_(std::move(folder)),
       heartbeat_ms_(heartbeat_ms(scenario.topology, members_)),
       threads_(threads_for(scenario.topology)),
+      slow_motion_(slow_motion),
       processes_(processes),
       proxy_(network, proxy_routes(members_, machine), scenario.seed) {
   for (size_t member = 0; member < size(); ++member) {
@@ -85,22 +86,25 @@ Command EtcdCluster::command(size_t member, std::string_view cluster_state) cons
   for (size_t i = 0; i < size(); ++i)
     cluster.push_back(member_name(i) + "=" + url_of(members_[i].peer_proxy));
   const MemberPlace& place = members_[member];
-  return {.arguments = {"etcd", "--name=" + member_name(member), "--data-dir=" + disk(member).string(),
-                        "--listen-client-urls=" + url_of(place.client),
-                        "--advertise-client-urls=" + url_of(place.client),
-                        "--listen-peer-urls=" + url_of(place.peer),
-                        "--initial-advertise-peer-urls=" + url_of(place.peer_proxy),
-                        fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
-                        fmt::format("--initial-cluster-state={}", cluster_state),
-                        fmt::format("--heartbeat-interval={}", heartbeat_ms_),
-                        fmt::format("--election-timeout={}", heartbeat_ms_ * kHeartbeatsPerElection),
-                        "--pre-vote", "--logger=zap",
-                        // A member must be replaceable while another site is dark.
-                        "--strict-reconfig-check=false",
-                        // All members share one disk here, and killing a process loses nothing that it wrote.
-                        "--unsafe-no-fsync"},
-          .environment = {fmt::format("GOMAXPROCS={}", threads_)},
-          .log = folder_ / (member_name(member) + ".log")};
+  Command etcd{
+      .arguments = {"etcd", "--name=" + member_name(member), "--data-dir=" + disk(member).string(),
+                    "--listen-client-urls=" + url_of(place.client),
+                    "--advertise-client-urls=" + url_of(place.client),
+                    "--listen-peer-urls=" + url_of(place.peer),
+                    "--initial-advertise-peer-urls=" + url_of(place.peer_proxy),
+                    fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
+                    fmt::format("--initial-cluster-state={}", cluster_state),
+                    fmt::format("--heartbeat-interval={}", heartbeat_ms_),
+                    fmt::format("--election-timeout={}", heartbeat_ms_ * kHeartbeatsPerElection),
+                    "--pre-vote", "--logger=zap",
+                    // A member must be replaceable while another site is dark.
+                    "--strict-reconfig-check=false",
+                    // All members share one disk here, and killing a process loses nothing that it wrote.
+                    "--unsafe-no-fsync"},
+      .environment = {fmt::format("GOMAXPROCS={}", threads_)},
+      .log = folder_ / (member_name(member) + ".log")};
+  if (slow_motion_ != nullptr) slow_motion_->install_in_etcd(etcd);
+  return etcd;
 }
 
 // Another machine may be several long round trips away.
@@ -150,6 +154,7 @@ bool EtcdCluster::try_to_elect(size_t member) const {
   for (size_t i = 0; i < size(); ++i) {
     const auto seen = status(i);
     if (!seen) return false;
+    if (slow_motion_ != nullptr && is_here(i)) slow_motion_->check_etcd();
     all.push_back(*seen);
   }
   const std::string& wanted = all[member].id;

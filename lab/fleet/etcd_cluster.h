@@ -5,6 +5,7 @@
 
 #include "lab/fleet/layout.h"
 #include "lab/fleet/processes.h"
+#include "lab/fleet/slow_motion.h"
 #include "lab/net/etcd_proxy.h"
 
 namespace ff::lab {
@@ -12,7 +13,8 @@ namespace ff::lab {
 class EtcdCluster {
  public:
   EtcdCluster(const Scenario& scenario, std::vector<MemberPlace> members, std::filesystem::path folder,
-              const Network& network, Processes& processes, size_t machine = 0);
+              const Network& network, Processes& processes, size_t machine = 0,
+              const SlowMotion* slow_motion = nullptr);
 
   // The other machines' members have processes too, which never start.
   bool is_here(size_t member) const { return members_[member].machine == machine_; }
@@ -52,6 +54,7 @@ class EtcdCluster {
   const std::filesystem::path folder_;
   const int heartbeat_ms_;
   const int threads_;
+  const SlowMotion* slow_motion_;
   Processes& processes_;
   std::vector<Processes::Id> ids_;
   size_t started_ = 0;

@@ -64,7 +64,8 @@ Fleet::Fleet(const Scenario& scenario, const std::vector<Event>& timeline, Layou
       network_(topology_),
       relay_(network_, relay_routes(layout_, options_.machine), options_.relay),
       processes_(options_.nicer_by),
-      etcd_(scenario, layout_.members, options_.folder, network_, processes_, options_.machine) {
+      etcd_(scenario, layout_.members, options_.folder, network_, processes_, options_.machine,
+            options_.slow_motion) {
   if (!layout_.trunks.empty()) {
     trunk_.emplace(layout_.trunks, options_.machine, trunk_stops(layout_),
                    options_.surroundings.max_datagram + Trunk::kOverheadBytes, options_.trunk_gap);
@@ -75,9 +76,7 @@ Fleet::Fleet(const Scenario& scenario, const std::vector<Event>& timeline, Layou
   operator_config_ = read_config(options_.folder / "operator.toml");
 
   for (const Event& event : timeline) {
-    if (event.action == Action::kClockStep) {
-      clocks_.try_emplace(event.site, options_.folder / kDisksFolder / (site_name(event.site) + ".clock"));
-    }
+    if (event.action == Action::kClockStep) clocks_.try_emplace(event.site);
     if (event.action == Action::kSiteUp && event.disk == Disk::kOld) old_disk_sites_.insert(event.site);
   }
   // The hardest case is the usual one: the first site to lose power holds etcd's leader.
@@ -92,7 +91,7 @@ Fleet::Fleet(const Scenario& scenario, const std::vector<Event>& timeline, Layou
     watched.push_back(
         {place.admin, nodes_.back().process, read_token(operator_config_.settings.keys.cluster.front())});
   }
-  monitor_.emplace(watched, processes_);
+  monitor_.emplace(watched, processes_, options_.slow_motion != nullptr);
   chores_.emplace();
 }
 
@@ -112,6 +111,7 @@ void Fleet::prepare(size_t node) {
                                 "--config", path},
                   .log = stem.string() + ".log"};
   if (clocks_.contains(place.site)) clocks_.at(place.site).install(command);
+  if (options_.slow_motion != nullptr) options_.slow_motion->install_in_node(command);
   if (place.role == Role::kAgent) {
     create_directories(options_.folder / disk_of(place));
     renew_boot_id(node);
@@ -127,7 +127,7 @@ void Fleet::prepare(size_t node) {
 }
 
 // A few at a time, across the sites. Every registration goes to every forwarder, and a thousand at once swamp
-// etcd.
+// etcd. In slow motion it has the time for more.
 void Fleet::launch(Role role, const std::function<void()>& idle) {
   std::vector<size_t> order;
   for (size_t node = 0; node < nodes_.size(); ++node) {
@@ -135,7 +135,8 @@ void Fleet::launch(Role role, const std::function<void()>& idle) {
   }
   std::ranges::stable_sort(order, {}, [&](size_t node) { return layout_.nodes[node].number; });
   const size_t own = std::ranges::count_if(order, [&](size_t node) { return is_here(node); });
-  const size_t most_starting = std::max<size_t>(1, kMostStarting * own / std::max<size_t>(1, order.size()));
+  const size_t most = std::max(kMostStarting, options_.slow_motion != nullptr ? order.size() / 4 : 0);
+  const size_t most_starting = std::max<size_t>(1, most * own / std::max<size_t>(1, order.size()));
   std::deque<size_t> starting;
   const auto await_all_but = [&](size_t left) {
     for (; starting.size() > left; starting.pop_front()) {

@@ -21,8 +21,9 @@ struct FleetOptions {
   std::filesystem::path folder;  // Absolute; for configuration, logs and disks.
   std::filesystem::path node_program =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("flowfabric");
-  std::vector<int> forwarder_cores;  // One for each forwarder, in the layout's order; or none.
-  int nicer_by = 0;                  // For every process.
+  std::vector<int> forwarder_cores;         // One for each forwarder, in the layout's order; or none.
+  int nicer_by = 0;                         // For every process.
+  const SlowMotion* slow_motion = nullptr;  // None in real time.
   Surroundings surroundings;
   RelayOptions relay;
   // Completes a node's file and command, just before its first start.
@@ -61,8 +62,10 @@ class Fleet {
   void end(const Event& event);
 
   const Layout& layout() const { return layout_; }
+  const SlowMotion* slow_motion() const { return options_.slow_motion; }
   Monitor& monitor() { return *monitor_; }
   Usage node_usage(size_t node) const { return processes_.usage(nodes_[node].process); }
+  double node_cpu_s(size_t node) const { return processes_.cpu_s(nodes_[node].process); }
   Usage etcd_usage() const;
   RelayFigures relay_figures() const;
   std::vector<std::string> unfinished_chores() const { return chores_->unfinished(); }

@@ -38,7 +38,8 @@ bool is_seated(const nlohmann::json& status) {
                              [](const auto& site) { return site.value("settled", false); });
 }
 
-Monitor::Monitor(const std::vector<Watched>& nodes, const Processes& processes) : processes_(processes) {
+Monitor::Monitor(const std::vector<Watched>& nodes, const Processes& processes, bool is_slowed)
+    : processes_(processes), is_slowed_(is_slowed) {
   for (const Watched& watched : nodes) nodes_.push_back({watched});
   thread_ = std::jthread([this](const std::stop_token& stop) { patrol(stop); });
 }
@@ -75,7 +76,8 @@ void Monitor::refresh(size_t node) {
     counters[name] = std::max(counters[name], count);
   uint64_t busy = 0;
   for (auto& [each, counted] : known.counters_by_run) busy += counted["refused_connections.busy"];
-  overloads_.note(node, used_at, usage.cpu_s + usage.waited_s, busy);
+  // In slow motion a node has a core of its own, so a wait for one excuses nothing.
+  overloads_.note(node, used_at, usage.cpu_s + (is_slowed_ ? 0 : usage.waited_s), busy);
   if (known.behind_since && run == known.last_run) {
     const bool is_forwarder = status->contains("seats");
     if (is_forwarder)

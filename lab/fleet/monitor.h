@@ -31,7 +31,7 @@ class Monitor {
     std::string token;  // An admin port that is not on loopback asks for it.
   };
 
-  Monitor(const std::vector<Watched>& nodes, const Processes& processes);
+  Monitor(const std::vector<Watched>& nodes, const Processes& processes, bool is_slowed);
 
   NodeReading reading(size_t node) const;
   // Reads this node's figures now; it may take half a second.
@@ -56,6 +56,7 @@ class Monitor {
   void patrol(const std::stop_token& stop);
 
   const Processes& processes_;
+  const bool is_slowed_;
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;
   std::vector<size_t> hurried_;

@@ -187,15 +187,21 @@ uint32_t Processes::runs(Id id) const {
   return children_.at(id).runs;
 }
 
+double Processes::cpu_s(Id id) const {
+  const std::scoped_lock lock(mutex_);
+  const Child& child = children_.at(id);
+  double used_s = child.ended_cpu_s;
+  for (const pid_t pid : {child.pid, child.predecessor}) used_s += pid != 0 ? cpu_seconds(pid) : 0;
+  return used_s;
+}
+
 Usage Processes::usage(Id id) const {
   std::unique_lock lock(mutex_);
-  const Child& child = children_.at(id);
-  const pid_t pid = child.pid;
-  if (pid == 0) return {.cpu_s = child.ended_cpu_s};
-  const double cpu_s = child.ended_cpu_s + cpu_seconds(pid);
+  const pid_t pid = children_.at(id).pid;
   lock.unlock();
+  if (pid == 0) return {.cpu_s = cpu_s(id)};
   const Scheduled first = first_thread_of(pid);
-  return {cpu_s, resident_bytes(pid), first.waited_s, first.ran_s};
+  return {cpu_s(id), resident_bytes(pid), first.waited_s, first.ran_s};
 }
 
 std::vector<Processes::Exit> Processes::take_exits() {

@@ -65,6 +65,7 @@ class Processes {
   // How often it has been started.
   uint32_t runs(Id id) const;
   Usage usage(Id id) const;
+  double cpu_s(Id id) const;  // As in usage(), but quick.
 
   // Processes that have ended by themselves since the last call. Each is now held once more.
   std::vector<Exit> take_exits();

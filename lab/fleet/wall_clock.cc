@@ -1,37 +1,22 @@
 #include "lab/fleet/wall_clock.h"
 
-#include <fcntl.h>
+#include <fmt/format.h>
 
-#include <fstream>
-
-asm(".pushsection .rodata\n"
-    ".globl kSteppedClockBegin, kSteppedClockEnd\n"
-    "kSteppedClockBegin: .incbin \"" STEPPED_CLOCK_FILE
-    "\"\n"
-    "kSteppedClockEnd:\n"
-    ".popsection");
-extern "C" const char kSteppedClockBegin[], kSteppedClockEnd[];  // NOLINT(*-avoid-c-arrays)
+#include "lab/fleet/preload/shared_clock.h"
+#include "lab/fleet/preloading.h"
 
 namespace ff::lab {
 
-WallClock::WallClock(std::filesystem::path file)
-    : file_(std::move(file)),
-      descriptor_(checked(open(file_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600),
-                          "cannot create " + file_.string())) {
-  if (!exists(library())) std::ofstream(library()) << std::string_view(kSteppedClockBegin, kSteppedClockEnd);
-  step(Duration::zero());
-}
+WallClock::WallClock() : file_(memory_file("clock-offset")) { step(Duration::zero()); }
 
 void WallClock::install(Command& command) const {
-  command.environment.insert(command.environment.end(),
-                             {"LD_PRELOAD=" + library().string(), "FLOWFABRIC_CLOCK_OFFSET=" + file_.string(),
-                              "ASAN_OPTIONS=verify_asan_link_order=0"});
+  std::ranges::copy(preloading(), std::back_inserter(command.environment));
+  command.environment.push_back(fmt::format("{}={}", kClockOffsetVariable, path_of(file_)));
 }
 
 void WallClock::step(Duration by) {
   offset_ += by;
-  const int64_t offset_ns = offset_.count();
-  checked(pwrite(descriptor_.get(), &offset_ns, sizeof(offset_ns), 0), "cannot step a clock");
+  checked(pwrite(file_.get(), &offset_, sizeof(offset_), 0), "cannot step a clock");
 }
 
 }  // namespace ff::lab

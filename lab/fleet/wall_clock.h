@@ -7,18 +7,14 @@ namespace ff::lab {
 
 class WallClock {
  public:
-  // Keeps its offset in `file`, and the library that applies it in the same folder.
-  explicit WallClock(std::filesystem::path file);
+  WallClock();
 
   // Makes the command's process read this clock.
   void install(Command& command) const;
   void step(Duration by);
 
  private:
-  std::filesystem::path library() const { return file_.parent_path() / "stepped_clock.so"; }
-
-  std::filesystem::path file_;
-  Descriptor descriptor_;
+  Descriptor file_;
   std::chrono::nanoseconds offset_{};
 };
 

@@ -25,6 +25,12 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kCutPoll = 20ms;
 constexpr auto kMinRetransmit = 200ms;
+// A node keeps a spare connection to every member that it has asked, and each costs two descriptors here.
+// With so many sessions, one that has had its answer first gives up its socket to the member, and later
+// closes.
+constexpr size_t kManySessions = 4000;
+constexpr auto kAnswerIsWholeAfter = 100ms;
+constexpr auto kLongestIdle = 3500ms;  // One that is in use carries a request every 3 s.
 constexpr int kMaxRetransmits = 5;
 constexpr size_t kWindowBytes = size_t{4} << 20;
 
@@ -32,6 +38,7 @@ struct Shared {
   const Network& network;
   std::mt19937_64 random;
   std::map<std::string, int> site_by_peer_header;  // Lower case.
+  size_t sessions = 0;
 };
 
 // One connection, as two delay lines.
@@ -43,10 +50,12 @@ class Session : public std::enable_shared_from_this<Session> {
         client_site_(route.client_site.value_or(route.member_site)),
         client_(std::move(client)),
         member_(client_.get_executor()),
+        idle_(client_.get_executor()),
         requests_{client_, member_, asio::steady_timer(client_.get_executor())},
         replies_{member_, client_, asio::steady_timer(client_.get_executor())} {}
 
   void start() {
+    ++shared_.sessions;
     error_code ignored;
     client_.set_option(tcp::no_delay(true), ignored);
     read(requests_);
@@ -97,7 +106,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void read(Line& line) {
     line.from.async_read_some(asio::buffer(line.buffer),
                               [this, self = shared_from_this(), &line](error_code error, size_t size) {
-                                if (!closed_) received(line, {line.buffer.data(), error ? 0 : size});
+                                if (closed_ || error == asio::error::operation_aborted) return;
+                                received(line, {line.buffer.data(), error ? 0 : size});
                               });
   }
 
@@ -105,6 +115,10 @@ class Session : public std::enable_shared_from_this<Session> {
     // A caller that gives up before it is connected leaves no trace at the member.
     if (bytes.empty() && !member_.is_open() && is_cut()) return close();
     if (&line == &requests_ && !route_.client_site) learn_caller(bytes);
+    is_watch_ = is_watch_ || bytes.starts_with("POST /v3/watch");
+    ++chunks_read_;
+    if (&line == &replies_ && route_.client_site && !is_watch_ && shared_.sessions > kManySessions)
+      if_idle_for(kAnswerIsWholeAfter, &Session::let_member_go);
     enqueue(line, bytes);
     line.window_full = line.queued_bytes > kWindowBytes;
     if (!bytes.empty() && !line.window_full) read(line);
@@ -146,6 +160,25 @@ class Session : public std::enable_shared_from_this<Session> {
     }
   }
 
+  void if_idle_for(Duration time, void (Session::*act)()) {
+    idle_.expires_after(time);
+    idle_.async_wait([this, self = shared_from_this(), act, read = chunks_read_](error_code error) {
+      if (!error && !closed_ && chunks_read_ == read && !replies_.window_full) (this->*act)();
+    });
+  }
+
+  // The next request connects again.
+  void let_member_go() {
+    error_code ignored;
+    member_.close(ignored);
+    if_idle_for(kLongestIdle, &Session::hang_up);
+  }
+
+  // As any HTTP server may.
+  void hang_up() {
+    if (replies_.chunks.empty() && !is_cut()) close();
+  }
+
   void connect() {
     member_.async_connect(asio_endpoint<tcp>(route_.member),
                           [this, self = shared_from_this()](error_code error) {
@@ -159,6 +192,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void close() {
     closed_ = true;
+    --shared_.sessions;
+    idle_.cancel();
     error_code ignored;
     client_.close(ignored);
     member_.close(ignored);
@@ -171,8 +206,11 @@ class Session : public std::enable_shared_from_this<Session> {
   int client_site_;
   tcp::socket client_;
   tcp::socket member_;
+  asio::steady_timer idle_;
   Line requests_;
   Line replies_;
+  uint64_t chunks_read_ = 0;
+  bool is_watch_ = false;
   bool closed_ = false;
 };
 

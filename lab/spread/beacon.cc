@@ -60,9 +60,10 @@ void Beacon::check() const {
   const std::scoped_lock lock(mutex_);
   const auto expect = [&](size_t machine, Time heard) {
     if (clock_now() - heard < kPatience) return;
-    throw std::runtime_error(fmt::format(
-        "machine {} ({}) has been silent for {} s; it must run with the same scenario, hosts and start time",
-        machine, hosts_.machines[machine].address.to_string(), kPatience / 1s));
+    throw std::runtime_error(
+        fmt::format("machine {} ({}) has been silent for {} s; it must run with the same scenario, hosts, "
+                    "start time and --slow",
+                    machine, hosts_.machines[machine].address.to_string(), kPatience / 1s));
   };
   expect(0, answered_);
   for (size_t machine = 0; machine < peers_.size(); ++machine) {

@@ -14,8 +14,9 @@ constexpr Duration kNotice = 500ms;
 
 // Machines that disagree about any of this must not run together.
 uint64_t run_of(const Invitation& invitation, const Scenario& scenario, const std::vector<Event>& timeline) {
-  std::string text = fmt::format("{} {} {} {} {}", invitation.start_s, scenario.name, scenario.seed,
-                                 scenario.duration_ms, seed_fingerprint(invitation.hosts.keys));
+  std::string text =
+      fmt::format("{} {} {} {} {} {}", invitation.start_s, invitation.slowed_by, scenario.name, scenario.seed,
+                  scenario.duration_ms, seed_fingerprint(invitation.hosts.keys));
   for (const TrafficGroup& group : scenario.traffic) {
     text += fmt::format(" {} {}", group.connections, group.new_per_s);
   }

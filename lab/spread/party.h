@@ -13,6 +13,7 @@ struct Invitation {
   Hosts hosts;
   size_t machine = 0;
   int64_t start_s = 0;  // Unix time.
+  double slowed_by = 1;
 };
 
 class Party {

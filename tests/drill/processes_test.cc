@@ -53,7 +53,7 @@ TEST(Processes, ReportsAnExitThatNobodyAskedFor) {
 
 TEST(WallClock, StepsForTheProcessesThatReadIt) {
   const Workspace workspace;
-  WallClock clock(workspace.folder() / "clock");
+  WallClock clock;
   clock.step(-3h);
   clock.step(1h);
   Command date{.arguments = {"date", "+%s"}, .log = workspace.folder() / "date"};

@@ -70,6 +70,11 @@ def rows_of(path):
         ('[expect]\n"load.nothing" = { min = 1 }\n', [], "scenario.toml:2: expect.load.nothing"),
         ("seed = 1", ["--scale", "0"], "--scale"),
         ("seed = 1", ["--scale", "nan"], "--scale"),
+        *(
+            ("seed = 1", ["--slow", bad], "--slow: must be")
+            for bad in ["0", "0.5", "-2", "nan", "1e9", "4x", ""]
+        ),
+        ("name = \n", ["--slow", "auto"], "scenario.toml:1:"),
         ("seed = 1", ["--seed", "-1"], "--seed"),
         ("seed = 1", ["--report", "/dev/null/report.json"], "cannot write /dev/null/report.json"),
     ],

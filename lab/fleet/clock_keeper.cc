@@ -1,0 +1,125 @@
+#include "lab/fleet/clock_keeper.h"
+
+#include <fmt/format.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <span>
+
+#include "lab/fleet/machine.h"
+#include "packet/time.h"
+
+namespace ff::lab {
+namespace {
+
+constexpr Nanos kPieceLength = 1ms;
+constexpr Nanos kMostLead = 4ms;
+// The keeper does not see etcd's threads, or one that a packet wakes early. The factor shrinks their stalls.
+constexpr double kLeastFactor = 2;
+// A factor that fits the load spares the sleepers from waking to a clock that stands.
+constexpr double kFactorRise = 1.05;
+constexpr double kFactorFall = 1 - (kPieceLength / (1.0 * SharedClock::kFallTime));
+constexpr Nanos kLongestStand = 5s;  // Of real time. Then whoever holds the clock may be waiting for it.
+
+// The kernel's letter for what a thread does, or 0 if it is gone.
+char state_of(pid_t thread) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread)), line);
+  const size_t name_end = line.rfind(") ");
+  return name_end == std::string::npos ? '\0' : line[name_end + 2];
+}
+
+// Not if a fault has stopped or killed it, or if it waits for another thread.
+bool only_waits_for_the_machine(const ClockSlot& slot) {
+  const bool was_timed = slot.is_timed;
+  const char state = state_of(slot.owner);
+  return state == 'R' || state == 'D' || (state == 'S' && was_timed);
+}
+
+// A dead process's number may be a stranger's by now.
+void signal_child(pid_t pid, int signal) {
+  siginfo_t ignored{};
+  if (waitid(P_PID, pid, &ignored, WEXITED | WNOHANG | WNOWAIT) == 0) kill(pid, signal);
+}
+
+}  // namespace
+
+Nanos read_real_clock(clockid_t clock) {
+  timespec now{};
+  syscall(SYS_clock_gettime, clock, &now);
+  return nanos_of(now);
+}
+
+void ClockKeeper::wind_up(SharedClock& clock, std::optional<double> factor) {
+  clock.origin = read_real_clock();
+  clock.wall_offset = read_real_clock(CLOCK_REALTIME) - clock.origin;
+  clock.piece_length = factor ? kEndOfTime : kPieceLength;
+  clock.pieces[0].begins = clock.origin;
+  clock.pieces[0].factor = factor.value_or(kLeastFactor);
+}
+
+ClockKeeper::ClockKeeper(SharedClock& clock) : clock_(clock), factor_(clock.piece(0).factor) {
+  // Signals are for the threads that the caller has yet to start.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  thread_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+void ClockKeeper::keep(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "lab-clock");
+  prefer_this_thread();
+  for (Nanos laid_at = read_real_clock(); !stop.stop_requested(); free_a_slot()) {
+    const SharedClock::Reading reading = clock_.read([] { return read_real_clock(); });
+    const bool is_stuck = read_real_clock() - laid_at > kLongestStand;
+    const Nanos until = earliest_due(reading.now, is_stuck) + kMostLead;
+    if (clock_.has_one_pace() || lay_pieces(until, reading.stands)) laid_at = read_real_clock();
+    const timespec nap = timespec_of(scaled(kPieceLength, factor_));
+    syscall(SYS_nanosleep, &nap, nullptr);
+  }
+}
+
+Nanos ClockKeeper::earliest_due(Nanos now, bool is_stuck) {
+  Nanos earliest = now;
+  for (ClockSlot& slot : std::span(clock_.slots).first(clock_.slots_used)) {
+    Nanos due = slot.due;
+    if (due > now || due == 0ns) continue;  // It is 0 until its first owner has written it.
+    if (slot.signal != 0) {
+      if (slot.due.compare_exchange_strong(due, kEndOfTime)) signal_child(slot.owner, slot.signal);
+    } else if (due < earliest) {
+      const bool holds = due > now - (kMostLead / 2) || (!is_stuck && only_waits_for_the_machine(slot));
+      if (holds) earliest = due;
+      if (!holds) slot.due.compare_exchange_strong(due, kEndOfTime);
+    }
+  }
+  return earliest;
+}
+
+bool ClockKeeper::lay_pieces(Nanos until, bool has_stood) {
+  const int64_t count = ((until - clock_.origin) / kPieceLength) - (clock_.newest + 1);
+  if (count > 0 && has_stood) factor_ *= kFactorRise;
+  for (int64_t laid = 0; laid < count; ++laid) {
+    const SharedClock::Piece& last = clock_.piece(clock_.newest);
+    SharedClock::Piece& next = clock_.pieces[(clock_.newest + 1) % SharedClock::kPieces];
+    factor_ = std::max(kLeastFactor, factor_ * kFactorFall);
+    next.begins = std::max(last.begins.load() + scaled(kPieceLength, last.factor), read_real_clock());
+    next.factor = factor_;
+    ++clock_.newest;
+  }
+  return count > 0;
+}
+
+void ClockKeeper::free_a_slot() {
+  next_to_free_ = next_to_free_ + 1 < clock_.slots_used ? next_to_free_ + 1 : 0;
+  ClockSlot& slot = clock_.slots[next_to_free_];
+  if (slot.owner == 0 || sched_getscheduler(slot.owner) >= 0) return;
+  slot.due = kEndOfTime;
+  slot.signal = 0;
+  slot.owner = 0;
+}
+
+}  // namespace ff::lab
