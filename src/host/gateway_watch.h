@@ -12,22 +12,27 @@ namespace ff {
 
 class GatewayWatch {
  public:
-  // Those of `hops` whose gateway has failed, and has not answered since.
+  // Those of the route's hops whose gateway has failed, and has not answered since.
   //
   // A router may limit its answers while it goes on forwarding, and three unanswered probes would then cut
   // the host off. So an only gateway is probed just when replies seem to be lost.
-  std::vector<NextHop> find_silent(Netlink& netlink, const std::vector<NextHop>& hops,
-                                   bool replies_seem_lost) {
+  std::vector<NextHop> find_silent(Netlink& netlink, const RouteEntry& route, bool replies_seem_lost) {
     std::vector<Gateway> watched;
     std::vector<NextHop> silent;
-    for (const NextHop& hop : hops) {
+    for (const NextHop& hop : route.hops) {
       if (!hop.gateway) continue;
       const auto known = std::ranges::find(gateways_, hop, &Gateway::hop);
       Gateway& gateway = watched.emplace_back(known != gateways_.end() ? *known : Gateway{hop});
+      // What Linux has asked with no carrier says nothing of the gateway.
+      const bool has_carrier = std::ranges::count(route.dark, hop) == 0;
+      if (!std::exchange(gateway.had_carrier, has_carrier) && has_carrier) {
+        netlink.restart_search(hop.device, *hop.gateway);
+        gateway.asked_since = Time::max();
+      }
       const Neighbour state = netlink.find_neighbour(hop.device, *hop.gateway);
       gateway.note(state, clock_now());
       if (gateway.is_silent) silent.push_back(hop);
-      const bool is_doubted = replies_seem_lost || hops.size() > 1;
+      const bool is_doubted = replies_seem_lost || route.hops.size() > 1;
       // The host may send it nothing, and Linux soon forgets an entry that has failed.
       if (gateway.is_silent || (state == Neighbour::kUnknown && is_doubted)) {
         netlink.seek_neighbour(hop.device, *hop.gateway);
@@ -37,6 +42,10 @@ class GatewayWatch {
     }
     gateways_ = std::move(watched);
     return silent;
+  }
+  // The route has gone, as it may with the carrier.
+  void lose_sight() {
+    for (Gateway& gateway : gateways_) gateway.had_carrier = false;
   }
 
  private:
@@ -54,6 +63,7 @@ class GatewayWatch {
     NextHop hop;
     Time asked_since = Time::max();
     bool is_silent = false;
+    bool had_carrier = false;  // At the last look. Before the first, it may have had none.
   };
 
   std::vector<Gateway> gateways_;

@@ -117,6 +117,7 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
     if (!family.silent.empty() && replies->hops.size() > 1) way.uplink.gateway = gateway_of(hop);
     return way;
   }
+  family.gateways.lose_sight();
   family.detour.lift(netlink_, anycast_);
   way.fault = missing_default_fault(netlink_, v4, family.had_default, way.exits);
   way.uplink = devices.contains(family.last.device)
@@ -129,7 +130,7 @@ WayOut WaysOut::follow_routes(Family& family, const IpAddress& anycast, unsigned
 // A failed gateway is no fault while Linux goes round it. Returns a fault, or nothing.
 std::string WaysOut::check_hops(Family& family, const UsualRoute& route, const IpAddress& anycast) {
   const std::vector<NextHop> silent =
-      family.gateways.find_silent(netlink_, route.hops, routes_.replies_seem_lost());
+      family.gateways.find_silent(netlink_, route, routes_.replies_seem_lost());
   const bool is_sound = route.has_default && PlayerRoutes::has_sound_hop(route, silent);
   routes_.set(family.v4, is_sound ? Routing::kDefault : Routing::kByPlayer, silent);
   const auto in_use = std::ranges::find_first_of(silent, route.hops_in_use);

@@ -114,6 +114,8 @@ class Netlink {
   Neighbour find_neighbour(unsigned device, const IpAddress& address);
   // The kernel asks for its hardware address, as if it had a packet for it.
   void seek_neighbour(unsigned device, const IpAddress& address);
+  // A search that is under way, or has failed, begins again with all its tries. Waiting packets are kept.
+  void restart_search(unsigned device, const IpAddress& address);
   // The kernel asks a known neighbour again, unless an answer or TCP has confirmed it within `lately`.
   void probe_neighbour(unsigned device, const IpAddress& address, Duration lately);
   // Unless the entry is permanent.

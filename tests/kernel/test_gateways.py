@@ -19,6 +19,7 @@ from one_host import (
     one_host_lab,
     players,
     require_device_type,
+    restart_agent,
     served_or_refused,
     shell,
     wait_for_filter,
@@ -34,6 +35,7 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
 
 def route_players_by_a_second_card(lab: Lab) -> None:
     add_second_card(lab)
+    shell(lab, "router", "sysctl -q net.ipv6.conf.second.keep_addr_on_down=1")
     shell(lab, "router", "ip address add fd09::1/64 dev second nodad")
     script = """ip address add 198.19.9.2/24 dev eth1; ip address add fd09::2/64 dev eth1 nodad
         ip route replace default via 198.19.9.1; ip route replace default via fd09::1"""
@@ -188,8 +190,33 @@ def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab
         assert stopwatch.running_s <= 2
     assert "eth1 has no carrier" in fault(lab)
     shell(lab, "router", "ip link set second up")
-    # The host may close again until then. See journal/gateway-after-carrier.md.
-    wait_until(lambda: not shell(lab, HOST, "ip neighbour show dev eth1 nud incomplete"), "no search is left")
-    let_nodes_look()
     wait_until(lambda: fault(lab) == "", "the fault ends")
-    assert_served(lab, [AF_INET])
+    assert_served(lab)
+
+
+@pytest.mark.parametrize(
+    ("family", "gateway"), [(AF_INET, "198.19.9.1"), (AF_INET6, "fd09::1")], ids=["v4", "v6"]
+)
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarting"])
+def test_a_host_stays_open_once_its_carrier_is_back(
+    lab: Lab, family: int, gateway: str, restarts: bool
+) -> None:
+    """Linux has sought the gateway while there was none, and would not ask again for a minute."""
+    route_players_by_a_second_card(lab)
+    shell(lab, HOST, f"sysctl -q net.ipv{4 if family == AF_INET else 6}.neigh.eth1.retrans_time_ms=60000")
+    shell(lab, "router", "ip link set second down")
+    wait_until(lambda: "no carrier" in (fault(lab) or ""), "the host closes")
+    shell(lab, HOST, f"ip neighbour replace {gateway} dev eth1 use")
+    assert "INCOMPLETE" in shell(lab, HOST, f"ip neighbour show {gateway}")
+    if restarts:
+        with lab.frozen(lab.backend(1, 0)):
+            shell(lab, "router", "ip link set second up")
+            restart_agent(lab)
+    else:
+        shell(lab, "router", "ip link set second up")
+    wait_until(lambda: fault(lab) == "", "the fault ends")
+    with players(lab) as sockets:
+        for _ in turns(2.5, every_s=0.05):
+            assert fault(lab) == ""
+            for player in sockets:
+                exchange(player)
