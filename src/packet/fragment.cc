@@ -14,10 +14,6 @@ constexpr size_t kUsualMtu = 1500;
 constexpr size_t kNextHeaderAt = 6;
 constexpr std::array<uint8_t, headers::kFragmentBytes> kJoinedMark{headers::kUdp};
 
-bool is_ipv6_with(Bytes packet, uint8_t next_header) {
-  return packet.size() > kLeastMtu && packet[0] >> 4 == 6 && packet[kNextHeaderAt] == next_header;
-}
-
 void seal(std::vector<uint8_t>& packet, uint8_t next_header) {
   store_be(&packet[4], static_cast<uint16_t>(packet.size() - headers::kIpv6Bytes));
   packet[kNextHeaderAt] = next_header;
@@ -25,11 +21,9 @@ void seal(std::vector<uint8_t>& packet, uint8_t next_header) {
 
 }  // namespace
 
-bool is_plain_udp(Bytes packet) {
+bool is_splittable(Bytes packet) {
   const headers::IpLayer ip = headers::read_ip(packet);
-  const size_t fragment_header = !ip.v4 && ip.is_fragment() ? headers::kFragmentBytes : 0;
-  return ip.valid && ip.protocol == headers::kUdp &&
-         ip.header_bytes == headers::ip_bytes(ip.v4) + fragment_header;
+  return ip.valid && (ip.protocol == headers::kUdp || ip.is_fragment());
 }
 
 void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)> send) {
@@ -39,7 +33,7 @@ void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)>
   }
   const headers::IpLayer ip = headers::read_ip(packet);
   const Bytes message = packet.subspan(ip.header_bytes);
-  const size_t kept_bytes = ip.v4 ? ip.header_bytes : headers::kIpv6Bytes;
+  const size_t kept_bytes = headers::ip_bytes(ip.v4);
   const size_t header_bytes = kept_bytes + (ip.v4 ? 0 : headers::kFragmentBytes);
   if (ip.is_fragment()) id = ip.fragment_id;
   std::array<uint8_t, kLeastMtu> out{};
@@ -50,6 +44,7 @@ void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)>
     const size_t offset = ip.fragment_offset + done;
     const bool more = ip.more_fragments || done + piece.size() < message.size();
     if (ip.v4) {
+      out[0] = headers::kPlainIpv4;
       store_be(&out[2], static_cast<uint16_t>(header_bytes + piece.size()));
       store_be(&out[4], static_cast<uint16_t>(id));
       store_be(&out[6], static_cast<uint16_t>((more ? headers::kMoreFragments : 0) | offset / 8));
@@ -65,26 +60,35 @@ void for_each_fragment(Bytes packet, uint32_t id, absl::FunctionRef<void(Bytes)>
 }
 
 std::optional<Packet> datagram_begun_by(const Packet& fragment, Direction direction) {
-  if (fragment.kind != PacketKind::kFragment || fragment.payload.size() < headers::kUdpBytes)
+  if (fragment.kind != PacketKind::kFragment) return std::nullopt;
+  headers::IpLayer ip = headers::read_ip(fragment.bytes);
+  if (ip.fragment_offset != 0) return std::nullopt;
+  ip.more_fragments = false;  // Its destination options follow the fragment header.
+  if (!ip.v4) ip = headers::skip_extensions(fragment.bytes, ip);
+  if (!ip.valid || ip.is_fragment() || ip.protocol != headers::kUdp ||
+      ip.header_bytes + headers::kUdpBytes > std::min(ip.total_bytes, fragment.bytes.size()))
     return std::nullopt;
-  const headers::IpLayer ip = headers::read_ip(fragment.bytes);
-  if (ip.fragment_offset != 0 || ip.protocol != headers::kUdp) return std::nullopt;
   Packet datagram{.kind = PacketKind::kUdp, .flow = fragment.flow, .bytes = fragment.bytes};
   datagram.flow.protocol = Protocol::kUdp;
-  headers::read_ports(fragment.payload, headers::ends_of(datagram.flow, direction));
+  headers::read_ports(fragment.bytes.subspan(ip.header_bytes), headers::ends_of(datagram.flow, direction));
   return datagram;
 }
 
 Bytes marked_as_joined(Bytes packet, std::vector<uint8_t>& room) {
-  if (packet.size() > kUsualMtu || !is_ipv6_with(packet, headers::kUdp)) return packet;
-  room.assign(packet.begin(), packet.end());
-  room.insert(room.begin() + headers::kIpv6Bytes, kJoinedMark.begin(), kJoinedMark.end());
+  if (packet.size() <= kLeastMtu || packet.size() > kUsualMtu) return packet;
+  const headers::IpLayer ip = headers::read_ip(packet);
+  if (!ip.valid || ip.v4 || ip.is_fragment() || ip.protocol != headers::kUdp) return packet;
+  room.clear();
+  for (const Bytes part :
+       {packet.first(headers::kIpv6Bytes), Bytes(kJoinedMark), packet.subspan(ip.header_bytes)})
+    room.insert(room.end(), part.begin(), part.end());
   seal(room, headers::kFragment);
   return room;
 }
 
 std::optional<std::vector<uint8_t>> without_joined_mark(Bytes packet) {
-  if (!is_ipv6_with(packet, headers::kFragment) ||
+  if (packet.size() < headers::kIpv6Bytes + kJoinedMark.size() || packet[0] >> 4 != 6 ||
+      packet[kNextHeaderAt] != headers::kFragment ||
       !std::ranges::equal(packet.subspan(headers::kIpv6Bytes, kJoinedMark.size()), kJoinedMark)) {
     return std::nullopt;
   }

@@ -29,5 +29,23 @@ TEST(FragmentTest, EverySizeFitsTheLeastMtuAndJoinsAgain) {
   }
 }
 
+TEST(FragmentTest, AFirstPieceShowsItsFlowBehindDestinationOptions) {
+  const Flow flow{Endpoint::parse("[2001:db8::1]:80").value(), Endpoint::parse("[2001:db8::2]:81").value(),
+                  Protocol::kUdp};
+  std::vector<uint8_t> buffer(kMaxPacketBytes);
+  std::vector<uint8_t> first;
+  for_each_fragment(build_udp(buffer, flow, Direction::kToClient, std::vector<uint8_t>(2000)), 9,
+                    [&](Bytes piece) {
+                      if (first.empty()) first.assign(piece.begin(), piece.end());
+                    });
+  first.insert(first.begin() + 48, {std::exchange(first[40], 60), 0, 1, 4, 0, 0, 0, 0});
+  for (size_t size = first.size(); size > 48; --size) {
+    store_be(&first[4], static_cast<uint16_t>(size - 40));
+    const Packet piece = parse_packet(Bytes(first).first(size), Direction::kToClient);
+    const std::optional<Packet> datagram = datagram_begun_by(piece, Direction::kToClient);
+    EXPECT_EQ(datagram && datagram->flow == flow, size >= 64) << size;
+  }
+}
+
 }  // namespace
 }  // namespace ff
