@@ -79,6 +79,8 @@ void TargetWatch::look() {
   if (!calls_) calls_.emplace();
   macvlans_.reset();
   const std::map<unsigned, Device> devices = list_devices();
+  Addresses own;
+  for (const auto& [index, device] : devices) own.insert(device.addresses.begin(), device.addresses.end());
   const Time now = clock_now();
   calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));
   for (auto& [address, server] : servers_) {
@@ -91,7 +93,7 @@ void TargetWatch::look() {
       continue;
     }
     if (server.unanswered > 0) judge(server, now);
-    ask(server, devices, now);
+    ask(server, devices, own, now);
   }
   calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));  // A container answers at once.
   introduce_host(*calls_, devices);
@@ -128,7 +130,7 @@ void TargetWatch::on_answer(const NeighbourAnswer& answer) {
                               : server.has_rival || !station.is_known)
     return;
   server.has_rival = false;
-  if (server.unanswered > 1) returned_.push_back(station);
+  if (server.unanswered > 1) returned_.push_back(server);
   server.unanswered = 0;
   server.answered_at = clock_now();
   server.seen_at = std::chrono::steady_clock::now() - (server.answered_at - server.asked_at);
@@ -138,11 +140,10 @@ void TargetWatch::on_answer(const NeighbourAnswer& answer) {
 // A link that has been down may have lost either end's question for the other's hardware address. They would
 // ask again only after a second, by when a connection counts as unheard.
 void TargetWatch::introduce_host(const NeighbourCalls& calls, const std::map<unsigned, Device>& devices) {
-  for (const Station& station : std::exchange(returned_, {})) {
-    const std::optional<FoundRoute> route = netlink_.find_route(station.address);
-    const auto device = devices.find(station.device);
-    if (route && route->taken.device == station.device && device != devices.end())
-      calls.call(station.address, station.hardware_address, station.device, device->second, route->source);
+  for (const Server& server : std::exchange(returned_, {})) {
+    const Station& station = server.station;
+    if (const auto device = devices.find(station.device); device != devices.end())
+      calls.call(station.address, station.hardware_address, station.device, device->second, server.sender);
   }
 }
 
@@ -247,20 +248,24 @@ bool TargetWatch::answers_elsewhere(const Server& server) const {
 }
 
 // One whose route has gone with it is still asked on its last link. One behind a gateway cannot be asked.
-void TargetWatch::ask(Server& server, const std::map<unsigned, Device>& devices, Time now) {
+void TargetWatch::ask(Server& server, const std::map<unsigned, Device>& devices, const Addresses& own,
+                      Time now) {
   Station& station = server.station;
   server.asked_at = now;
-  if (station.device == 0 || server.unanswered > 0 || !station.is_known) {
+  if (!own.contains(server.sender)) server.sender = {};  // Another machine may have it by now.
+  if (server.sender == IpAddress{} || server.unanswered > 0 || !station.is_known) {
     const std::optional<FoundRoute> route = netlink_.find_route(station.address);
     const auto device = route && !route->taken.gateway ? devices.find(route->taken.device) : devices.end();
     if (device != devices.end() && device->second.has_arp && !device->second.is_loopback)
       station.device = device->first;
     if (station.device == 0) return;
+    if (route && (route->taken.device == station.device || server.sender == IpAddress{}))
+      server.sender = route->source;
   }
   if (const auto device = devices.find(station.device); device != devices.end()) {
     const bool asks_all = !station.is_known || server.unanswered > 0 || server.has_rival;
     calls_->call(station.address, asks_all ? std::nullopt : std::optional(station.hardware_address),
-                 station.device, device->second);
+                 station.device, device->second, server.sender);
   }
   if (server.unanswered++ == 0) server.silent_since = now;
 }

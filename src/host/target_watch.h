@@ -71,6 +71,7 @@ class TargetWatch {
   };
   struct Server {
     Station station;
+    IpAddress sender{};  // The host's own address, from which it is asked.
     Time asked_at{};
     Time answered_at{};
     Time silent_since{};
@@ -94,7 +95,7 @@ class TargetWatch {
   bool still_sends(Server& server);
   bool has_moved(const Server& server) const;
   bool answers_elsewhere(const Server& server) const;
-  void ask(Server& server, const std::map<unsigned, Device>& devices, Time now);
+  void ask(Server& server, const std::map<unsigned, Device>& devices, const Addresses& own, Time now);
   void note_gone(Server& server);
   void tell(Server& server, TargetNews::Kind kind);
   void save();
@@ -105,7 +106,7 @@ class TargetWatch {
   std::optional<NeighbourCalls> calls_;
   absl::flat_hash_map<IpAddress, Server> servers_;
   std::optional<std::multimap<HardwareAddress, GuestDevice>> macvlans_;  // For one look.
-  std::vector<Station> returned_;  // They have answered after missing a question.
+  std::vector<Server> returned_;  // They have answered after missing a question.
   bool is_saved_ = true;
   bool is_in_hurry_ = false;
   std::atomic<bool> is_started_ = false;

@@ -62,7 +62,7 @@ NeighbourCalls::NeighbourCalls()
 void NeighbourCalls::call(const IpAddress& address, const std::optional<HardwareAddress>& at, unsigned index,
                           const Device& device, const IpAddress& sender) const {
   if (address.is_v4()) {
-    // With no sender's address it is a probe (RFC 5227), which changes nobody's table.
+    if (sender.low32() == 0) return;
     ether_arp question{.ea_hdr = {htons(ARPHRD_ETHER), htons(ETH_P_IP), ETH_ALEN, 4, htons(ARPOP_REQUEST)}};
     std::copy_n(device.hardware_address.begin(), ETH_ALEN, question.arp_sha);
     std::copy_n(&sender.bytes[12], 4, question.arp_spa);

@@ -100,8 +100,8 @@ def test_one_that_falls_silent_while_the_agent_is_away_has_its_players_told(lab:
 
 @contextlib.contextmanager
 def answers_held_up(lab: Lab, link: str) -> Iterator[None]:
-    """As in the full queue of a limit on the container's bandwidth. Only the agent asks from 0.0.0.0."""
-    chain = f"type filter hook ingress device {link} priority 0; arp daddr ip 0.0.0.0 counter drop;"
+    """As in the full queue of a limit on the container's bandwidth."""
+    chain = f"type filter hook ingress device {link} priority 0; arp operation reply counter drop;"
     shell(lab, f"nft 'table netdev full {{ chain c {{ {chain} }}; }}'")
     yield
     assert "packets 0 " not in shell(lab, "nft list table netdev full; nft delete table netdev full")
