@@ -1,11 +1,25 @@
-# One client port cannot use two redirected ports of a wildcard server
+# One client port at two redirected ports of one server
 
-A tester found this. It is open.
+**The problem.** A host's NAT leads two ports to one UDP socket, and a client asks both from one port. NAT gives the second flow another client port. A wildcard socket's reply has the anycast source, so NAT did not know it, and left that port in it. The second flow got no replies, and the first one's could come from the second port.
 
-**Cause.** NAT gives the second flow another client port. A wildcard socket's reply has the anycast source, so NAT does not know it, and leaves that port in it.
+| Option | Verdict |
+|---|---|
+| Note the question under the port that the server sees | Tried for 0.5.1, and dropped. That port was in no hold, so after a restart even a bound server lost replies. |
+| Keep the port in the server's record | Not built. NAT draws it at random, so each flow would use up one of its port's few numbers. |
+| Keep it for each flow, and leave the flow to NAT until that forgets | Not built. After a flush the second flow may send first, and take the client's own port. Its entry would then claim a bound server's replies to the first flow. |
+| **Keep it for each flow, and map that flow ourselves from its second datagram on** | Chosen. The file `flow-ports` is written as `flow-marks` is, and only for such flows. The table's format is unchanged. |
 
-**The attempt.** The question was noted under the port that the server sees, with the client's real one, and the reply got that back. The known issue's test passed.
+A firewall that drops untracked packets costs such a flow one datagram. The agent then gives it back to NAT, with its port.
 
-**Why it was dropped.** `test_two_redirected_flows_from_one_port_outlive_a_restart` then failed, so a bound server, which works today, lost replies. By reading, the port that NAT has chosen is in no hold, and a restarted agent cannot make that note again. A cure must record it for each flow.
+**The same kind.**
 
-Test: `test_known_issue_a_wildcard_server_answers_two_redirected_flows_from_one_port`.
+- NAT keeps two flows apart only if it remembers the first, which it does not after a flush, a rest or a restart of the agent. The server then saw one client for both. So the agent lists the redirected flows by client, and reminds NAT of them before it lets that client's next flow in.
+- NAT still leads back some of the second flow's replies. They look like the first flow's with a wrong source, and were changed. The kernel now looks for the second flow's note first.
+- If the server's own port is one of the two, the second flow passed for the answer to a wildcard socket's reply, and met no NAT rule. The agent removes that entry first.
+
+**What is left,** by reading.
+
+- NAT gives no second port to a flow that no rule matches. A client that asks a wildcard socket both at its own port and through a redirect is one client to that socket, and replies are matched by their order.
+- A bound server's reply to a resting second flow can go to the first, if 131,072 other flows have pushed its note out within the two minutes that NAT remembers it.
+
+**Tests.** `tests/kernel/test_redirected_twins.py`. All of its 30 cases fail on 0.5.1.

@@ -13,15 +13,18 @@ bool will_last(const bpf::FlowTarget& note) {
 
 // Whether the host's NAT still knows a flow is not known, so it is mapped. A container's UDP flow is the
 // exception, since NAT sees none of its replies and so cannot have mistaken one.
-bpf::FlowTarget note_for(const Flow& flow, const bpf::Target& target) {
-  return {target, kernel_ms(), flow.is_tcp() || target.is_local || target.origin != bpf::Origin::kLearnt};
+bpf::FlowTarget note_for(const Flow& flow, const bpf::Target& target, uint16_t seen_port) {
+  return {.target = target,
+          .noted_at_ms = kernel_ms(),
+          .is_mapped = flow.is_tcp() || target.is_local || target.origin != bpf::Origin::kLearnt,
+          .seen_port = seen_port};
 }
 
-bpf::FlowKey question_of(const Flow& flow, const bpf::Target& target) {
+bpf::FlowKey question_of(const Flow& flow, const bpf::Target& target, uint32_t seen_port = 0) {
   const bpf::PortKey server = target.origin != bpf::Origin::kNone
                                   ? server_of(target, flow.is_tcp())
                                   : bpf::server_key(flow.service, flow.is_tcp(), true);
-  return {flow.client, server.end, server.is_tcp};
+  return {bpf::as_seen(flow.client, seen_port), server.end, server.is_tcp};
 }
 
 }  // namespace
@@ -63,10 +66,10 @@ bool FlowNotes::add_port(const bpf::PortKey& port, const bpf::Target& target) {
   return ports_.find(port) || ports_.try_put(port, true);
 }
 
-bool FlowNotes::lead(const Flow& flow, const bpf::Target& target) const {
+bool FlowNotes::lead(const Flow& flow, const bpf::Target& target, uint16_t seen_port) const {
   bpf::FlowTarget note = flows_.find(bpf::key_of(flow)).value_or(bpf::FlowTarget{});
   if (note.target != target) {
-    note = note_for(flow, target);
+    note = note_for(flow, target, seen_port);
   } else if (will_last(note)) {
     return true;
   }
@@ -111,7 +114,7 @@ bool FlowNotes::forget(const Flow& flow) const {
   if (!note) return false;
   flows_.erase(bpf::key_of(flow));
   if (note->target.origin == bpf::Origin::kNone) return false;
-  const bpf::FlowKey key = question_of(flow, note->target);
+  const bpf::FlowKey key = question_of(flow, note->target, note->seen_port);
   const std::optional<bpf::Question> question = questions_.find(key);
   if (question && question->asked == flow.service) questions_.erase(key);
   return true;
@@ -131,18 +134,19 @@ void FlowNotes::remind(std::span<const Led> flows) const {
   const uint32_t now = bpf::coarse_s();
   BpfBatch<bpf::FlowKey, bpf::Question> questions;
   BpfBatch<bpf::FlowKey, bpf::FlowTarget> notes;
-  for (const auto& [flow, target, mark, exit] : flows) {
+  for (const auto& [flow, target, mark, exit, seen_port] : flows) {
     const bool has_target = target.origin != bpf::Origin::kNone;
-    questions.add(question_of(flow, target), {.used_at_s = now,
-                                              .mark = mark,
-                                              .exit = exit,
-                                              .asked = flow.service,
-                                              .is_translated = has_target,
-                                              .is_open = flow.is_tcp(),
-                                              .is_marked_if_tracked = mark != 0,
-                                              .is_players = true,
-                                              .was_answered = 1});
-    if (has_target) notes.add(bpf::key_of(flow), note_for(flow, target));
+    questions.add(question_of(flow, target, seen_port), {.used_at_s = now,
+                                                         .mark = mark,
+                                                         .exit = exit,
+                                                         .asked = flow.service,
+                                                         .is_translated = has_target,
+                                                         .is_open = flow.is_tcp(),
+                                                         .is_marked_if_tracked = mark != 0,
+                                                         .is_players = true,
+                                                         .was_answered = 1,
+                                                         .own_port = seen_port != 0 ? flow.client.port : 0U});
+    if (has_target) notes.add(bpf::key_of(flow), note_for(flow, target, seen_port));
   }
   questions_.put_all(questions);
   flows_.put_all(notes);

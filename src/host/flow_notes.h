@@ -18,6 +18,7 @@ class FlowNotes {
     bpf::Target target;
     uint32_t mark = 0;
     bpf::Exit exit{};
+    uint16_t seen_port = 0;
   };
 
   FlowNotes(const BpfObject& programs, bpf::HostState& state);
@@ -34,7 +35,7 @@ class FlowNotes {
   const Links& links();
 
   // Before a packet of the flow is given to the kernel. False if it must not be.
-  bool lead(const Flow& flow, const bpf::Target& target) const;
+  bool lead(const Flow& flow, const bpf::Target& target, uint16_t seen_port) const;
   // The same for a flow with no target. Returns for how long it has been doubted, and has reached nobody.
   Duration leave_as_asked(const Flow& flow, bool is_settled, bool is_doubted) const;
   // Its packets then come to the agent, and its target no longer speaks for it. False if it had none.

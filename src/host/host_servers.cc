@@ -36,6 +36,7 @@ void HostServers::load() {
   if (std::exchange(is_loaded_, true)) return;
   records_.load();
   marks_.load();
+  redirected_.load();
 }
 
 void HostServers::resume(const Config& config, std::span<Hold> holds) {
@@ -44,6 +45,7 @@ void HostServers::resume(const Config& config, std::span<Hold> holds) {
   if (holds.empty()) {
     records_.erase_if([](const ServerRecord&) { return true; });
     marks_.forget_ended([](const Flow&) { return nullptr; });
+    redirected_.forget_ended([](const Flow&) { return nullptr; });
   }
   listeners_.resume(holds);
   convert_older_targets(config, holds, records_);
@@ -56,7 +58,7 @@ void HostServers::resume(const Config& config, std::span<Hold> holds) {
   records_.for_each([&](const ServerRecord& record) { notes_.add_port(record.port, record.target); });
   std::vector<FlowNotes::Led> flows;
   for (const Hold* hold : latest_udp_holds(holds, bpf::kMostKnownFlows)) {
-    if (const std::optional<bpf::Target> target = target_of(*hold)) flows.push_back({hold->flow, *target});
+    if (const std::optional<bpf::Target> target = target_of(*hold)) flows.push_back(way_of(*hold, *target));
   }
   notes_.remind(flows);
 }
@@ -239,7 +241,24 @@ std::optional<ServerNumber> HostServers::choose(const Flow& flow, FindHold find_
   // Both may remember the tuple's last connection for minutes.
   if (notes_.are_in_use()) notes_.forget(flow);
   if (likely != nullptr && !likely->is_named()) tracked_.forget(flow);
+  if (!flow.is_tcp() && !record->is_named()) show_nat_twins(flow, find_hold);
   return record->is_named() || record->claim != 0 ? number_of(*record) : kServerAsAsked;
+}
+
+// The host's NAT keeps a new flow apart only from those that it remembers.
+void HostServers::show_nat_twins(const Flow& flow, FindHold find_hold) {
+  take_learnt(find_hold);
+  for (const Flow& twin : redirected_.seen_as(flow.client)) {
+    const Hold* hold = twin != flow ? find_hold(twin) : nullptr;
+    const std::optional<bpf::Target> target = hold != nullptr ? target_of(*hold) : std::nullopt;
+    if (!target || !target->is_redirect()) continue;
+    if (!tracked_.find(twin)) restore_nat(*hold, *target);
+    tracked_.forget(flow);  // It may pass for the answer to a wildcard socket's reply to that one.
+  }
+}
+
+void HostServers::restore_nat(const Hold& hold, const bpf::Target& target) {
+  tracked_.restore(hold.flow, {redirected_.client_of(hold), target.server, hold.flow.protocol});
 }
 
 std::optional<ServerNumber> HostServers::number_of(const ServerRecord& record) {
@@ -339,15 +358,16 @@ bool HostServers::prepare(Bytes packet, FindHold find_hold) {
 
 bool HostServers::lead(const Hold& hold, const bpf::Target& target) {
   const Flow& flow = hold.flow;
-  if (!notes_.lead(flow, target)) return false;
+  if (!notes_.lead(flow, target, redirected_.seen_port(hold))) return false;
   if (target.is_redirect()) {
-    if (is_settled(hold) && notes_.unmap_if_dropped(flow)) tracked_.restore(flow, target.server);
+    if (is_settled(hold) && notes_.unmap_if_dropped(flow)) restore_nat(hold, target);
   } else if (target.device != 0 && flow.is_tcp() && !hold.connecting() && (hold.client_fin || !hold.open())) {
     tracked_.forget(flow);  // Netfilter does not see its end.
   } else if (target.origin == Origin::kLearnt && flow.is_tcp() && hold.open() && notes_.routes_by_marks()) {
     const std::optional<bpf::Question> question = notes_.find_question(flow, target);
     if (question && question->is_marked_if_tracked) {
-      marks_.note(hold, question->mark, question->exit);
+      if (question->mark != 0 || marks_.find(hold) != nullptr)
+        marks_.note(hold, {question->mark, question->exit});
     } else if (marks_.find(hold) != nullptr && (!question || question->mark == 0)) {
       notes_.remind(std::array{way_of(hold, target)});
     }
@@ -357,7 +377,7 @@ bool HostServers::lead(const Hold& hold, const bpf::Target& target) {
 
 FlowNotes::Led HostServers::way_of(const Hold& hold, const bpf::Target& target) const {
   const FlowMark* kept = marks_.find(hold);
-  if (kept == nullptr) return {hold.flow, target};
+  if (kept == nullptr) return {.flow = hold.flow, .target = target, .seen_port = redirected_.seen_port(hold)};
   return {hold.flow, target, kept->mark, kept->exit};
 }
 
@@ -373,14 +393,14 @@ void HostServers::check_listener(Hold& hold) {
   const auto [sockets_met, listener] = listeners_.find(server);
   if (listener && hold.server_number == kServerAsAsked) listeners_.meet_group(server, *listener);
   if ((!listener || (knows_socket && listener->cookie != udp.socket)) && first_target_of(hold) &&
-      !listeners_.has_socket_of(hold, server.port) && follow_first_target(hold))
+      !listeners_.has_socket_of(hold, redirected_.client_of(hold), server.port) && follow_first_target(hold))
     return;
   if (listener && listener->cookie != udp.socket) {
     if (!knows_socket || may_be_restart(hold, *listener) ||
         listeners_.are_one_group(server, udp.socket, listener->cookie)) {
       udp.sockets_user = listener->user;
       udp.socket = listener->cookie;
-    } else if (!listeners_.has_socket_of(hold, server.port)) {
+    } else if (!listeners_.has_socket_of(hold, redirected_.client_of(hold), server.port)) {
       return hold.lose_server();
     }
   }
@@ -479,6 +499,7 @@ bool HostServers::take_learnt(FindHold find_hold) {
   for (const bpf::FlowNews& news : all) {
     Hold* hold = find_hold(flow_of(news.flow));
     if (hold == nullptr || !is_there(*hold)) continue;
+    if (news.is_displaced == 0 && news.target.is_redirect()) redirected_.add(*hold, news.seen_port);
     news.is_displaced != 0 ? on_displaced(*hold, news) : bind(*hold, news.target);
   }
   return !all.empty();
@@ -517,7 +538,7 @@ void HostServers::lead_back(FindHold find_hold, Time asked_since) {
     const Hold* hold = find_hold(flow);
     if (hold == nullptr || hold->id != one.first) return true;
     const std::optional<bpf::Target> target = target_of(*hold);
-    target ? tracked_.restore(flow, target->server) : unreached_.push_back(flow);
+    target ? restore_nat(*hold, *target) : unreached_.push_back(flow);
     return true;
   });
 }
@@ -538,21 +559,24 @@ void HostServers::recognise(Bytes reply, FindHold find_hold) {
   const Flow& sent = packet.flow;
   const bool is_local = notes_.is_local(bpf::port_of(sent));
   const bpf::PortKey sender = bpf::server_key(sent.service, sent.is_tcp(), is_local);
-  const auto remind_if_its_own = [&](const Endpoint& service) {
-    const Hold* hold = find_hold({sent.client, service, sent.protocol});
+  const auto remind_if_its_own = [&](const Flow& flow) {
+    const Hold* hold = find_hold(flow);
     const std::optional<bpf::Target> target = hold != nullptr ? target_of(*hold) : std::nullopt;
-    if (!target ||
+    if (!target || redirected_.client_of(*hold) != sent.client ||
         sender != (target->origin != Origin::kNone ? server_of(*target, sent.is_tcp())
-                                                   : bpf::server_key(service, sent.is_tcp(), true)))
+                                                   : bpf::server_key(flow.service, sent.is_tcp(), true)))
       return false;
     notes_.remind(std::array{way_of(*hold, *target)});
     return true;
   };
   for (const bpf::PortKey& port : records_.ports_of(sender)) {
-    if (remind_if_its_own(port.end)) return;
+    if (remind_if_its_own({sent.client, port.end, sent.protocol})) return;
   }
   for (const IpAddress& address : anycast_) {
-    if (remind_if_its_own({address, sent.service.port})) return;
+    if (remind_if_its_own({sent.client, {address, sent.service.port}, sent.protocol})) return;
+  }
+  for (const Flow& flow : redirected_.seen_as(sent.client)) {
+    if (remind_if_its_own(flow)) return;
   }
 }
 
@@ -566,6 +590,7 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
   if (now - tidied_at_ >= kBetweenTidyings && !records_.empty()) {
     tidied_at_ = now;
     marks_.forget_ended(find_hold);
+    redirected_.forget_ended(find_hold);
     changed_ports_.set();
     has_changes_ = true;
   }
@@ -674,7 +699,9 @@ void HostServers::visit_changed(std::span<const Hold> holds, FindHold find_hold)
       continue;
     if (!hold.flow.is_tcp()) review_claim_of(hold, find_hold);
     if (hold.server_number == kServerAsAsked) continue;
-    if (!is_there(hold)) note_absence(hold);
+    const std::optional<bpf::Target> target = target_of(hold);
+    if (!target) note_absence(hold);
+    if (target && target->is_redirect()) redirected_.meet(hold);
     if (Hold* moved = moved_ports_.contains(bpf::port_of(hold.flow)) ? find_hold(hold.flow) : nullptr)
       on_moved(*moved);
     if (hold.flow.is_tcp() || !losses_.contains(hold.id))

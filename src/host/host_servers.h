@@ -10,6 +10,7 @@
 #include "host/flow_notes.h"
 #include "host/machine_services.h"
 #include "host/own_listeners.h"
+#include "host/redirected_flows.h"
 #include "host/server_records.h"
 #include "host/target_watch.h"
 #include "io/tracked_flows.h"
@@ -100,6 +101,8 @@ class HostServers {
   bool may_be_restart(const Hold& hold, const UdpListener& listener) const;
   FlowNotes::Led way_of(const Hold& hold, const bpf::Target& target) const;
   bool lead(const Hold& hold, const bpf::Target& target);
+  void restore_nat(const Hold& hold, const bpf::Target& target);
+  void show_nat_twins(const Flow& flow, FindHold find_hold);
   void bind_masqueraded(std::span<Hold> holds);
   void bind_if_masqueraded(Hold& hold, const TrackedFlow& tracked);
   void lead_back(FindHold find_hold, Time asked_since);
@@ -128,7 +131,8 @@ class HostServers {
   ServerRecords records_{state_dir_};
   FlowNotes notes_;
   OwnListeners listeners_;
-  FlowMarks marks_{state_dir_};
+  FlowMarks marks_{state_dir_ / "flow-marks"};
+  RedirectedFlows redirected_{state_dir_};
   TrackedFlows tracked_;
   TargetWatch watch_;
   bool is_loaded_ = false;

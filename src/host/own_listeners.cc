@@ -26,11 +26,11 @@ OwnListeners::Found OwnListeners::find(const Endpoint& server) {
   return found->second;
 }
 
-bool OwnListeners::has_socket_of(const Hold& hold, uint16_t port) {
+bool OwnListeners::has_socket_of(const Hold& hold, const Endpoint& client, uint16_t port) {
   const auto [found, is_new] = at_ports_.try_emplace(port);
   if (is_new) found->second = listeners_.all_at(port);
   return std::ranges::any_of(found->second, [&](const UdpListener& one) {
-    return one.cookie == hold.udp.socket || one.peer == hold.flow.client;
+    return one.cookie == hold.udp.socket || one.peer == client;
   });
 }
 

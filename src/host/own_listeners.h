@@ -31,7 +31,7 @@ class OwnListeners {
   Found find(const Endpoint& server);
   // Whether the hold's socket is still open, or one that is connected to its client. Several may share a
   // port.
-  bool has_socket_of(const Hold& hold, uint16_t port);
+  bool has_socket_of(const Hold& hold, const Endpoint& client, uint16_t port);
   // Those two keep their answers for one batch of packets.
   void end_batch();
 

@@ -127,19 +127,23 @@ void TrackedFlows::forget(const Flow& flow) {
       "without nf_conntrack_netlink, a client that keeps its port may reach a published port's last server");
 }
 
-void TrackedFlows::restore(const Flow& flow, const Endpoint& server) {
+void TrackedFlows::restore(const Flow& flow, const Flow& at_server) {
   constexpr uint32_t kUntilItsNextPacketS = 300;
-  const Flow reply{server, flow.client, flow.protocol};
+  const Flow reply{at_server.service, at_server.client, flow.protocol};
   forget(flow);
   forget(reply);  // Netfilter may have taken that for a flow of its own.
   ConntrackMessage entry(IPCTNL_MSG_CT_NEW, NLM_F_CREATE | NLM_F_EXCL | NLM_F_ACK, flow);
   entry.put_tuple(CTA_TUPLE_REPLY, {flow.service, flow.client, flow.protocol});  // As before its NAT.
   entry.put(CTA_STATUS, htonl(IPS_CONFIRMED | IPS_SEEN_REPLY | IPS_ASSURED));
   entry.put(CTA_TIMEOUT, htonl(kUntilItsNextPacketS));
-  entry.nest(CTA_NAT_DST, [&] {
-    entry.put(CTA_NAT_V4_MINIP, CTA_NAT_V6_MINIP, server.address);
-    entry.nest(CTA_NAT_PROTO, [&] { entry.put(CTA_PROTONAT_PORT_MIN, htons(server.port)); });
-  });
+  const auto translate = [&](uint16_t type, const Endpoint& to) {
+    entry.nest(type, [&] {
+      entry.put(CTA_NAT_V4_MINIP, CTA_NAT_V6_MINIP, to.address);
+      entry.nest(CTA_NAT_PROTO, [&] { entry.put(CTA_PROTONAT_PORT_MIN, htons(to.port)); });
+    });
+  };
+  if (at_server.client != flow.client) translate(CTA_NAT_SRC, at_server.client);
+  translate(CTA_NAT_DST, at_server.service);
   if (flow.is_tcp()) {
     entry.nest(CTA_PROTOINFO, [&] {
       entry.nest(CTA_PROTOINFO_TCP, [&] {

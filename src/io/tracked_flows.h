@@ -32,8 +32,8 @@ class TrackedFlows {
   void for_each_masqueraded(Visit visit);
   // The tuple's next packet meets the NAT's rules afresh.
   void forget(const Flow& flow);
-  // It goes to this server again, as an established flow.
-  void restore(const Flow& flow, const Endpoint& server);
+  // It reaches its server with these ends again, as an established flow.
+  void restore(const Flow& flow, const Flow& at_server);
 
  private:
   int ask(const nlmsghdr& question, Visit visit = [](const TrackedFlow& /*found*/) {});

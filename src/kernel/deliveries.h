@@ -90,12 +90,16 @@ namespace ff::bpf {
   if (!packet.is_error && ((packet.flags & tcp::kRst) == 0 || skb->sk != nullptr)) return false;
   const WatchedPacket* in_hand = watched.find(0);
   if (!hand.has_ends || in_hand == nullptr || in_hand->buffer == 0 || in_hand->kind != Watch::kTurned ||
-      in_hand->flow.client != packet.destination)
+      in_hand->flow.client.address != packet.destination.address)
     return false;
   const FlowTarget* known = find_flow_target(in_hand->flow);
   if (known == nullptr || !known->target.is_redirect()) return false;
-  // The answer has another source if the host's NAT still knows the flow.
+  // The answer has other ends if the host's NAT still knows the flow.
   hand.flow = in_hand->flow;
+  hand.flow.client = as_seen(hand.flow.client, known->seen_port);
+  if (packet.destination.port != hand.flow.client.port &&
+      packet.destination.port != in_hand->flow.client.port)
+    return false;
   hand.target = known->target;
   const int found = socket_state(skb, hand, hand.target.server);
   return found != kNoSocket && found != BPF_TCP_LISTEN;
@@ -114,7 +118,8 @@ inline IpAddress address_of(const bpf_sk_lookup& lookup, const uint32_t& v4, con
 inline bool is_misled(const FlowKey& flow, const Endpoint& client, const Endpoint& server, bool is_first) {
   FlowTarget* known = find_flow_target(flow);
   if (known == nullptr || known->target.origin != Origin::kLearnt || !known->target.is_local) return false;
-  if (server == known->target.server ? client == flow.client : is_first) return false;
+  if (server == known->target.server ? client == as_seen(flow.client, known->seen_port) : is_first)
+    return false;
   known->is_mapped = true;
   return true;
 }
@@ -130,6 +135,26 @@ inline void guess_question(const FlowKey& peer, const Endpoint& server) {
 inline int drop_displaced(WatchedPacket& packet) {
   if (packet.flow.is_tcp == 0) packet.kind = Watch::kMisled;
   return SK_DROP;
+}
+
+// For a datagram or a SYN that comes to `target`, with its ends there in `hand.peer`. False if it must be
+// dropped.
+[[gnu::always_inline]] inline bool note_delivery(Hand& hand, const WatchedPacket& packet,
+                                                 const Target& target) {
+  const FlowKey& flow = packet.flow;
+  const bool is_tcp = flow.is_tcp != 0;
+  const bool is_translated = target.server != flow.end;
+  const bool is_redirected = is_translated && packet.kind != Watch::kDirect;
+  const bool has_other_port = hand.peer.client.port != flow.client.port;
+  const uint16_t seen_port = is_redirected && !is_tcp && has_other_port ? hand.peer.client.port : 0;
+  if (seen_port == 0) hand.peer.client = flow.client;
+  Noted noted = Noted::kNew;
+  if (!is_tcp || is_translated || is_known_server(hand.peer))
+    noted = note_question(hand.peer, flow.end, is_translated, seen_port != 0 ? flow.client.port : 0);
+  if (Question* question = is_tcp ? nullptr : questions.find(hand.peer))
+    question->is_players = packet.kind != Watch::kDirect;
+  const bool shows_target = is_redirected && !(is_tcp && has_other_port) && noted != Noted::kTaken;
+  return !shows_target || learn(flow, target, 0, seen_port);
 }
 
 // Returns the verdict on the socket lookup.
@@ -164,16 +189,7 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
   }
   if (!is_first || packet->kind == Watch::kTurned) return SK_PASS;
   if (packet->kind != Watch::kDirect && is_displaced(flow, target, 0)) return drop_displaced(*packet);
-  const bool is_translated = target.server != flow.end;
-  Noted noted = Noted::kNew;
-  hand->peer.client = flow.client;
-  if (!is_tcp || is_translated || is_known_server(hand->peer))
-    noted = note_question(hand->peer, flow.end, is_translated);
-  if (Question* question = is_tcp ? nullptr : questions.find(hand->peer))
-    question->is_players = packet->kind != Watch::kDirect;
-  const bool shows_target =
-      is_translated && packet->kind != Watch::kDirect && client == flow.client && noted != Noted::kTaken;
-  return !shows_target || learn(flow, target, 0) ? SK_PASS : SK_DROP;
+  return note_delivery(*hand, *packet, target) ? SK_PASS : SK_DROP;
 }
 
 }  // namespace ff::bpf

@@ -58,6 +58,17 @@ inline bool is_local_datagram(const Hand& hand) {
   return hand.turn.is_local && !hand.packet.is_tcp() && !hand.packet.is_error;
 }
 
+// Whether the host's NAT has already given a local server's packet the ends of a flow whose client it had
+// given another port. The packet would pass for one of the flow that has the client's own port.
+[[gnu::noinline]] static inline bool is_led_back(Hand& hand) {
+  const SkbHeaders& packet = hand.packet;
+  const bool has_rules_source = packet.ttl == kRuleTtl || packet.ttl == kUnsureTtl;
+  if (has_rules_source && hand.peer.end.port == packet.source.port) return false;
+  hand.flow = {packet.destination, packet.source};
+  const FlowTarget* known = flow_targets.find(hand.flow);
+  return known != nullptr && known->seen_port != 0 && known->target.server.port == hand.peer.end.port;
+}
+
 // What a server's packet answers, with its key in `hand.peer`. Null if the packet keeps its source for now.
 [[gnu::noinline]] static inline Question* find_answered(__sk_buff* skb, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
@@ -68,6 +79,7 @@ inline bool is_local_datagram(const Hand& hand) {
   // The host's NAT changes a datagram's port if it knows its flow, and also if it takes it for a second one.
   if (const bpf_sock* socket = socket_of(skb); is_datagram && socket != nullptr)
     hand.peer.end.port = socket->src_port;
+  if (hand.turn.is_local && !packet.is_tcp() && has_targets() && is_led_back(hand)) return nullptr;
   Question* question = find_question(hand.peer);
   if (hand.peer.end.port != packet.source.port &&
       (question == nullptr || question->asks_several || question->is_guessed != 0))
@@ -97,9 +109,10 @@ inline bool is_local_datagram(const Hand& hand) {
   Question* question = is_local_datagram(hand) || has_targets() ? find_answered(skb, hand) : nullptr;
   if (question == nullptr) return;
   answer(*question, turn.to);
+  turn.client_port = question->own_port;
   if ((packet.flags & (tcp::kSyn | tcp::kFin | tcp::kRst)) != 0)
     question->is_open = (packet.flags & tcp::kSyn) != 0;
-  if (turn.to == packet.source) {
+  if (turn.to == packet.source && turn.client_port == 0) {
     if (!turn.is_local) skb->tc_index = kLeftToHost;
     return;
   }
@@ -115,6 +128,7 @@ inline bool is_local_datagram(const Hand& hand) {
 // The host's NAT has forgotten a flow if its local server's packet leaves with the target's own source.
 inline void map_if_forgotten(const SkbHeaders& packet, Hand& hand) {
   hand.flow = {packet.destination, hand.turn.to, packet.is_tcp()};
+  if (hand.turn.client_port != 0) hand.flow.client.port = hand.turn.client_port;
   FlowTarget* known = find_flow_target(hand.flow);
   if (known != nullptr && hand.turn.is_local && known->target.server == packet.source)
     known->is_mapped = true;

@@ -32,6 +32,7 @@ struct Turn {
   alignas(4) Endpoint to;
   Step step;
   bool is_local;
+  uint16_t client_port;  // That it gets too, or 0.
   // For a container's reply: the gateway of `device`, or the way that its mark chooses.
   bpf_redir_neigh gateway;
   uint32_t mark;
@@ -108,8 +109,14 @@ inline int redirect_to_neighbour(uint32_t device) {
   if (const Turn* first = fragments.find(hand.datagram)) hand.turn = *first;
 }
 
+[[gnu::noinline]] static inline void turn_client(__sk_buff* skb, Hand& hand, bool is_source) {
+  Skb(skb, hand.packet).set_port(hand.turn.client_port, is_source);
+  if (!is_source) hand.packet.destination.port = hand.turn.client_port;
+}
+
 [[gnu::noinline]] static inline void apply_turn(__sk_buff* skb, Hand& hand, bool is_to_source) {
   Skb(skb, hand.packet).set_end(hand.turn.to, is_to_source);
+  if (hand.turn.client_port != 0) turn_client(skb, hand, !is_to_source);
   if (!is_to_source) return;
   hand.packet.source = hand.turn.to;
   hand.sender = hand.turn.to.address;

@@ -88,7 +88,15 @@ struct FlowTarget {
   uint32_t since_ms = 0;      // Of either of those two.
   uint32_t told_at_ms = 0;    // When the agent was last told that it is displaced.
   uint32_t station = 0;       // The end of a container's hardware address, once a packet has shown it.
+  // A redirect gives a client another port if its own already leads to that server: see
+  // host/redirected_flows.h.
+  uint32_t seen_port = 0;
 };
+
+// The client as its server sees it.
+inline Endpoint as_seen(const Endpoint& client, uint32_t seen_port) {
+  return {client.address, seen_port != 0 ? static_cast<uint16_t>(seen_port) : client.port};
+}
 
 // The sources of one family that a container has used since its address stopped answering.
 struct LinkSources {
@@ -103,7 +111,8 @@ struct LinkSources {
 struct FlowNews {
   FlowKey flow;
   Target target;
-  uint32_t is_displaced = 0;  // Or that is the flow's server from now on.
+  uint16_t is_displaced = 0;  // Or that is the flow's server from now on.
+  uint16_t seen_port = 0;
 };
 
 // The way that the host's own routing has chosen, by whatever rules and marks.
@@ -140,6 +149,7 @@ struct Question {
   uint16_t was_answered = 0;          // By a local server, at any time.
   uint16_t is_guessed =
       0;  // Its datagram was seen only after the host's NAT, so it may have asked another port.
+  uint32_t own_port = 0;  // The client's, if the server sees another.
 };
 
 constexpr uint32_t kNoSocketsNumber = 1;

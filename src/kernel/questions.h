@@ -33,7 +33,7 @@ enum class Noted : uint8_t { kAgain, kNew, kTaken };
 // kTaken if the server could not tell this TCP connection from an open one to another of the ports that lead
 // to it.
 [[gnu::noinline]] static inline Noted note_question(const FlowKey& peer, const Endpoint& asked,
-                                                    bool is_translated) {
+                                                    bool is_translated, uint16_t own_port = 0) {
   const uint32_t now_ms = milliseconds_now();
   Question* question = find_question(peer);
   Noted noted = Noted::kAgain;
@@ -59,6 +59,7 @@ enum class Noted : uint8_t { kAgain, kNew, kTaken };
   question->is_unanswered = true;
   question->is_translated = is_translated;
   question->is_guessed = 0;
+  question->own_port = own_port;
   return noted;
 }
 

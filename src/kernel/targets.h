@@ -33,10 +33,10 @@ inline bool is_on_targeted_port(const FlowKey& flow) {
   return is_on_targeted_port(flow);
 }
 
-[[gnu::noinline]] static inline bool tell_agent(const FlowKey& flow, const Target& target,
-                                                bool is_displaced) {
+[[gnu::noinline]] static inline bool tell_agent(const FlowKey& flow, const Target& target, bool is_displaced,
+                                                uint16_t seen_port = 0) {
   HostState* host = state.find(0);
-  if (host == nullptr || !flow_news.push({flow, target, is_displaced})) return false;
+  if (host == nullptr || !flow_news.push({flow, target, is_displaced, seen_port})) return false;
   __sync_fetch_and_add(&host->news, 1);
   return true;
 }
@@ -80,17 +80,21 @@ inline bool is_same_server(const FlowTarget& known, const Target& target, uint32
 
 // For such a packet that is not displaced. False if it must be dropped, since the agent would not know its
 // way.
-[[gnu::noinline]] static inline bool learn(const FlowKey& flow, const Target& target, uint32_t station) {
-  // Netfilter sees none of a container's replies, and TCP cannot be tracked without them.
-  const bool is_mapped = flow.is_tcp != 0 && target.device != 0;
+[[gnu::noinline]] static inline bool learn(const FlowKey& flow, const Target& target, uint32_t station,
+                                           uint16_t seen_port = 0) {
+  // Netfilter sees none of a container's replies, and TCP cannot be tracked without them. Nor would it choose
+  // the same port for a client again, once it had forgotten.
+  const bool is_mapped = (flow.is_tcp != 0 && target.device != 0) || seen_port != 0;
   if (FlowTarget* known = find_flow_target(flow); known != nullptr && known->target == target) {
     if (flow.is_tcp != 0) known->is_mapped = is_mapped;
     return true;
   }
-  if (!add_targeted_port(flow) || !tell_agent(flow, target, false)) return false;
-  flow_targets.put(
-      flow,
-      {.target = target, .noted_at_ms = milliseconds_now(), .is_mapped = is_mapped, .station = station});
+  if (!add_targeted_port(flow) || !tell_agent(flow, target, false, seen_port)) return false;
+  flow_targets.put(flow, {.target = target,
+                          .noted_at_ms = milliseconds_now(),
+                          .is_mapped = is_mapped,
+                          .station = station,
+                          .seen_port = seen_port});
   if (!target.hides_player())
     servers.put(server_key(target.server, flow.is_tcp != 0, target.is_local), target.is_local);
   return true;

@@ -36,8 +36,13 @@ BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
   const bool has_target = known != nullptr && known->target.origin != Origin::kNone;
   if (has_target && !known->target.is_local) return;
   hand.target.server = hand.flow.end;
-  if (has_target) hand.target.server = known->target.server;
+  const uint16_t own_port = hand.flow.client.port;
+  if (has_target) {
+    hand.target.server = known->target.server;
+    hand.flow.client = as_seen(hand.flow.client, known->seen_port);
+  }
   number_socket(skb, hand, hand.target.server);
+  hand.flow.client.port = own_port;
 }
 
 // The next container may have its address before the agent knows that.
@@ -49,7 +54,7 @@ BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
 }
 
 // For a player's packet, whose ends are in `hand.flow`. The host's NAT and firewall see each SYN for a
-// published port.
+// published port. `hand.flow` gets the client as its server sees it.
 [[gnu::noinline]] static inline void find_target(__sk_buff* skb, Hand& hand, bool is_syn, bool is_error) {
   const FlowTarget* known = find_flow_target(hand.flow);
   if (known == nullptr) return;
@@ -58,7 +63,9 @@ BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
   if (target.origin == Origin::kNone || (is_learnt && is_syn)) return;
   if (has_lost_link(skb, target)) return void(hand.turn.step = Step::kDrop);
   if (target.hides_player()) return;
-  hand.turn = {target.device, target.server, Step::kNone, target.is_local};
+  hand.turn = {target.device, target.server, Step::kNone, target.is_local,
+               static_cast<uint16_t>(known->seen_port)};
+  hand.flow.client = as_seen(hand.flow.client, known->seen_port);
   hand.has_target = true;
   if (!known->is_mapped && !(is_error && !target.is_local)) return;
   // Netfilter would track one direction alone, or still has the flow as its own NAT has made it.
@@ -85,13 +92,14 @@ inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& pla
   Turn& turn = hand.turn;
   if (turn.step == Step::kDrop) return;
   if (turn.step == Step::kNone) {
-    if (const Ticket* known = find_ticket(skb, hand, flow.client, flow.is_tcp);
+    if (const Ticket* known = find_ticket(skb, hand, hand.packet.source, flow.is_tcp);
         !known || known->asked != flow.end)
       tickets.put(hand.peer, {flow.end, true});
     return;
   }
   hand.peer = peer_of(flow.client, turn.to, flow.is_tcp != 0, turn.is_local);
-  if (note_question(hand.peer, flow.end, hand.has_target) == Noted::kTaken)
+  const uint16_t own_port = turn.client_port != 0 ? hand.packet.source.port : 0;
+  if (note_question(hand.peer, flow.end, hand.has_target, own_port) == Noted::kTaken)
     return void(turn.step = Step::kDrop);
   if (Question* question = is_reset ? questions.find(hand.peer) : nullptr) question->is_open = false;
 }
@@ -109,6 +117,7 @@ inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& pla
     follow_connected_socket(skb, hand);
     if (!packet.is_error && (!packet.is_tcp() || is_syn(packet) || hand.turn.step != Step::kNone))
       note_turn(skb, hand, (packet.flags & tcp::kRst) != 0);
+    hand.flow.client.port = packet.source.port;
   }
   if (packet.is_fragment) share_turn(hand);
   if (hand.turn.step == Step::kNone) return;
@@ -149,7 +158,10 @@ inline bool has_had_server(const FlowKey& flow) {
   hand.peer = peer_of(packet.source, packet.destination, packet.is_tcp(), skb->tc_index != kTurnedAway);
   Question* question = is_turned || !packet.is_tcp() ? find_question(hand.peer) : nullptr;
   if (is_turned && question == nullptr) return;
-  if (is_turned) hand.flow.end = question->asked;
+  if (is_turned) {
+    hand.flow.end = question->asked;
+    if (question->own_port != 0) hand.flow.client.port = question->own_port;
+  }
   bool is_first = question != nullptr && std::exchange(question->is_new, false) && is_turned;
   if (Ticket* ticket =
           question == nullptr && !packet.is_tcp() ? find_ticket(skb, hand, packet.source, 0) : nullptr)

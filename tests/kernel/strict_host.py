@@ -84,13 +84,13 @@ def flush_conntrack(lab: Lab) -> None:
 
 
 @contextlib.contextmanager
-def nat_rules(lab: Lab, rules: str) -> Iterator[None]:
+def nat_rules(lab: Lab, rules: str, table: str = "published") -> Iterator[None]:
     chain = f"type nat hook prerouting priority dstnat; {rules};"
-    shell(lab, f"nft 'table inet published {{ chain c {{ {chain} }}; }}'")
+    shell(lab, f"nft 'table inet {table} {{ chain c {{ {chain} }}; }}'")
     try:
         yield
     finally:
-        shell(lab, "nft delete table inet published")
+        shell(lab, f"nft delete table inet {table}")
 
 
 def own_address(lab, family):

@@ -10,8 +10,7 @@ import pytest
 from echo_matches import TOLD, Match, Player, answers, claim, hand_over, is_claimed, matches_lab
 from harms import EndedError, PassedError
 from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
-from one_host import SilenceError
-from strict_host import HOST, UDP, V4, V6, agent_status, nat_rules, restart_agent, shell
+from strict_host import HOST, UDP, V4, V6, agent_status, restart_agent, shell
 
 NOBODY = 65534
 
@@ -190,26 +189,6 @@ def test_nor_does_a_container(lab: Lab) -> None:
             assert not readable([servers[1]], 0.2)
         assert player.ask() == TOLD
         assert not readable([servers[1]], 0)
-
-
-def test_two_redirected_flows_from_one_port_outlive_a_restart(lab: Lab) -> None:
-    with nat_rules(lab, "udp dport 7476-7477 redirect to 7478"), lab.open(V4, UDP, place=HOST) as server:
-        server.bind((lab.backend(0, 0)["address"], 7478))
-        players = [Player(lab, UDP, port, own_port=3074) for port in (7476, 7477)]
-        play(server, players)
-        restart_agent(lab)
-        play(server, players)
-
-
-@pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues.md")
-def test_known_issue_a_wildcard_server_answers_two_redirected_flows_from_one_port(lab: Lab) -> None:
-    with nat_rules(lab, "udp dport 7479-7480 redirect to 7481"), listen(lab, 7481) as server:
-        first, second = (Player(lab, UDP, port, own_port=3075) for port in (7479, 7480))
-        play(server, [first])
-        second.socket.send(b"move")
-        server.sendto(*server.recvfrom(10))
-        if not readable([second.socket], 0.5):
-            raise SilenceError
 
 
 @pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues.md")
