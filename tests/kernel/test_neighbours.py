@@ -115,6 +115,27 @@ def test_a_dark_card_is_no_fault_if_a_rule_keeps_players_off_it(lab: Lab, family
     wait_until(lambda: announced(lab) == {100}, "it is preferred")
 
 
+def test_the_manuals_rules_open_a_strict_firewall(lab: Lab) -> None:
+    page = Path(__file__).parents[2] / "docs/operate/forwarder-hosts.md"
+    rules = "\n".join(re.findall(r"^ +(iptables .*)", page.read_text(), re.MULTILINE))
+
+    def in_both_families(script: str) -> None:
+        for family, program in ((AF_INET, "iptables"), (AF_INET6, "ip6tables")):
+            shell(
+                lab, FORWARDER, script.replace("iptables", program).replace("203.0.113.7", lab.vips[family])
+            )
+
+    in_both_families("iptables -P FORWARD DROP")
+    try:
+        with firewall(lab, FORWARDER, "forward", "ct state invalid drop"):
+            wait_until(lambda: announced(lab) == {200}, "it is a last resort")
+            in_both_families(rules)
+            wait_until(lambda: announced(lab) == {100}, "it is preferred again")
+            assert_served(lab)
+    finally:
+        in_both_families("iptables -P FORWARD ACCEPT; iptables -F; iptables -t raw -F")
+
+
 def test_a_firewall_that_passes_only_a_games_protocol_is_no_fault(lab: Lab) -> None:
     with firewall(lab, FORWARDER, "forward", f"policy drop; iif eth0 oif {TUN} meta l4proto udp accept"):
         time.sleep(2)
