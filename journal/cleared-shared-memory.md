@@ -10,4 +10,4 @@ The manual warned of this, and the model-labelled review of known bugs counted i
 
 We also timed a copy back to the disk at an orderly stop. For a full table of the default size, 768 MB, that took 0.54 s, and the next agent's copy 0.60 s. Together they pass the 750 ms that a restart may take, and a kill would not be covered. It was not built.
 
-**Tests.** `test_an_agent_puts_back_what_is_cleared_out_of_dev_shm`, and `test_known_issue_a_table_outlives_a_clearing_of_dev_shm_between_two_agents` for what is left.
+**Tests.** `test_an_agent_puts_back_what_is_cleared_out_of_dev_shm`. [A later entry](table-in-run.md) takes up what is left.

@@ -9,6 +9,4 @@
 
 **Failed.** It trades one pair of faults for another. A frozen or slow disk comes with every snapshot, and is a likely reason to kill an agent, while `/dev/shm` is cleared only by hand. The attempt was taken out.
 
-**Not tried.** The table could move to `/run`, which is seldom cleared. That is a fifth as large by default, so tables that fit today could fill it.
-
-**Test.** `test_known_issue_a_table_outlives_a_clearing_of_dev_shm_between_two_agents` stays.
+The next attempt [moved the table to `/run`](table-in-run.md).

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "control/replace_file.h"
 
 namespace ff {
@@ -10,8 +12,9 @@ namespace ff {
 namespace fs = std::filesystem;
 
 bool names_a_moved_table(const fs::path& path) {
-  return path.string().starts_with(kMovedTables) &&
-         path.parent_path() == fs::path(kMovedTables).parent_path();
+  return std::ranges::any_of(kMovedTables, [&](std::string_view start) {
+    return path.string().starts_with(start) && path.parent_path() == fs::path(start).parent_path();
+  });
 }
 
 fs::path folder_of_copies(const fs::path& moved_table) { return moved_table.string() + ".files"; }

@@ -1,15 +1,18 @@
-// An agent's table moves from a disk to /dev/shm, where no restore of state_dir reaches it. The files that
+// An agent's table moves from a disk to memory, where no restore of state_dir reaches it. The files that
 // say what its connections belong to must not go back without it, so each has a copy there, which readers
 // prefer.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <string_view>
 
 namespace ff {
 
-inline constexpr std::string_view kMovedTables = "/dev/shm/flowfabric-table-";
+// How their paths begin, the better place first. People clear /dev/shm, but /run is smaller.
+inline constexpr std::array<std::string_view, 2> kMovedTables{"/run/flowfabric-tables/table-",
+                                                              "/dev/shm/flowfabric-table-"};
 
 bool names_a_moved_table(const std::filesystem::path& path);
 std::filesystem::path folder_of_copies(const std::filesystem::path& moved_table);

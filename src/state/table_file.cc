@@ -112,8 +112,9 @@ Descriptor TableFile::lock(const fs::path& folder) {
   }
 }
 
-std::optional<Descriptor> TableFile::move_to_memory(const fs::path& folder, const Descriptor& locked) {
-  return move_table_to_memory(folder / kTable, locked);
+std::optional<Descriptor> TableFile::move_to_memory(const fs::path& folder, const Descriptor& locked,
+                                                    size_t bytes) {
+  return move_table_to_memory(folder / kTable, locked, bytes);
 }
 
 TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state)
@@ -126,7 +127,7 @@ TableFile::TableFile(const AgentConfig& config, size_t bytes, Descriptor locked,
 
 bool TableFile::put_back_if_cleared() {
   std::optional<Descriptor> moved =
-      !disk_ && is_unlinked(file_) ? move_to_memory(folder_, file_) : std::nullopt;
+      !disk_ && is_unlinked(file_) ? move_to_memory(folder_, file_, bytes().size()) : std::nullopt;
   if (!moved) return false;
   mapping_.cover(0, moved->get(), bytes().size());
   file_ = std::move(*moved);

@@ -22,7 +22,7 @@ class TableFile {
   TableFile(const AgentConfig& config, size_t bytes, Descriptor locked, State state = State::kIdle);
   // Between the two: see state/table_in_memory.h.
   static std::optional<Descriptor> move_to_memory(const std::filesystem::path& folder,
-                                                  const Descriptor& locked);
+                                                  const Descriptor& locked, size_t bytes);
   // A table's size follows from the number of sites that the file listed when it was made. The second notes
   // that number, unless one is noted, so that the file may list more later.
   static size_t bytes_for(const Config& config);
@@ -38,7 +38,7 @@ class TableFile {
   bool reserve(Bytes part);
   void require(Bytes part);
   void wipe();
-  // A table that has moved to /dev/shm gets a new file if somebody has removed it there. True if it has.
+  // A table that has moved to memory gets a new file if somebody has removed it there. True if it has.
   bool put_back_if_cleared();
   const Descriptor& file() const { return file_; }
 

@@ -22,23 +22,43 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kSharedMemory = "/dev/shm";
 constexpr int kTableFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW;
 constexpr uid_t kLastSystemUser = 999;    // At any other's logout, systemd removes its files in /dev/shm.
 constexpr Duration kAbandonedAfter = 1h;  // Its host has long stopped for good.
 
 // It is if the machine's first process has the same one. Linux gives its first PID namespace a fixed number.
-bool shared_memory_is_the_machines() {
+bool is_the_machines(const fs::path& mount_point) {
   struct stat own{};
   std::error_code ignored;
-  if (fs::read_symlink("/proc/self/ns/pid", ignored) != "pid:[4026531836]" || stat(kSharedMemory, &own) < 0)
+  if (fs::read_symlink("/proc/self/ns/pid", ignored) != "pid:[4026531836]" ||
+      stat(mount_point.c_str(), &own) < 0)
     return false;
-  const std::string mount = fmt::format(" {}:{} / {} ", major(own.st_dev), minor(own.st_dev), kSharedMemory);
+  const std::string mount =
+      fmt::format(" {}:{} / {} ", major(own.st_dev), minor(own.st_dev), mount_point.string());
   std::ifstream mounts("/proc/1/mountinfo");
   for (std::string line; std::getline(mounts, line);) {
     if (line.find(mount) != std::string::npos) return true;
   }
   return false;
+}
+
+// The machine's own programs need /run too, so a full table must leave them half of what is free.
+bool has_room_in_run(const fs::path& folder, size_t bytes) {
+  struct statfs facts{};
+  if (!is_the_machines(folder.parent_path()) || statfs(folder.parent_path().c_str(), &facts) < 0 ||
+      facts.f_type != TMPFS_MAGIC || facts.f_bavail * facts.f_bsize < 2 * bytes)
+    return false;
+  mkdir(folder.c_str(), S_IRWXU);
+  return faccessat(AT_FDCWD, folder.c_str(), W_OK, AT_EACCESS) == 0;
+}
+
+// One of kMovedTables.
+std::optional<fs::path> choose_place(size_t bytes) {
+  fs::path in_run = kMovedTables[0];
+  const fs::path in_shared_memory = kMovedTables[1];
+  if (geteuid() > kLastSystemUser) return std::nullopt;
+  if (has_room_in_run(in_run.parent_path(), bytes)) return in_run;
+  return is_the_machines(in_shared_memory.parent_path()) ? std::optional(in_shared_memory) : std::nullopt;
 }
 
 // The holes stay holes.
@@ -54,9 +74,9 @@ void copy_sparse(const Descriptor& from, const Descriptor& to) {
 }
 
 // A state_dir that is emptied leaves its table behind.
-void remove_abandoned_tables() {
+void remove_abandoned_tables(const fs::path& folder) {
   std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(kSharedMemory, ignored)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
     const int opened = names_a_moved_table(entry) ? open(entry.path().c_str(), kTableFlags | O_NONBLOCK) : -1;
     if (opened < 0) continue;
     const Descriptor file(opened);
@@ -100,16 +120,17 @@ Descriptor open_table_at(const fs::path& path) {
   return Descriptor(checked(open(path.c_str(), kTableFlags | O_CREAT, 0600), failure));
 }
 
-std::optional<Descriptor> move_table_to_memory(const fs::path& path, const Descriptor& locked) {
+std::optional<Descriptor> move_table_to_memory(const fs::path& path, const Descriptor& locked, size_t bytes) {
   std::error_code no_link;
   const bool was_cleared = is_unlinked(locked) && names_a_moved_table(fs::read_symlink(path, no_link));
-  if ((lies_in_memory(locked) && !was_cleared) || geteuid() > kLastSystemUser ||
-      !shared_memory_is_the_machines())
-    return std::nullopt;
-  remove_abandoned_tables();
+  const std::optional<fs::path> place =
+      lies_in_memory(locked) && !was_cleared ? std::nullopt : choose_place(bytes);
+  if (!place) return std::nullopt;
+  for (const fs::path start : kMovedTables) remove_abandoned_tables(start.parent_path());
   try {
-    std::string target = std::string(kMovedTables) + "XXXXXX";
-    Descriptor moved(checked(mkostemp(target.data(), O_CLOEXEC), "cannot write in /dev/shm"));
+    std::string target = place->string() + "XXXXXX";
+    Descriptor moved(
+        checked(mkostemp(target.data(), O_CLOEXEC), "cannot write in " + place->parent_path().string()));
     absl::Cleanup tidy = [&] { unlink(target.c_str()); };
     checked(flock(moved.get(), LOCK_EX), "cannot lock its copy");
     copy_sparse(locked, moved);

@@ -1,5 +1,5 @@
 // A table on a disk has to be written by hand, which takes time: see table_on_disk.h. A reboot blanks the
-// table anyway. So it moves to the machine's shared memory, and state_dir keeps a link to it.
+// table anyway. So it moves to the machine's memory, and state_dir keeps a link to it.
 #pragma once
 
 #include <filesystem>
@@ -16,8 +16,9 @@ bool is_unlinked(const Descriptor& file);
 Descriptor open_table_at(const std::filesystem::path& path);
 
 // Returns the new file, locked. Nothing if the table is in memory already, or has to stay: a container's own
-// /dev/shm would not outlive the agent, and nor might a login user's file. A table that has been cleared out
-// of /dev/shm while it was open moves there again.
-std::optional<Descriptor> move_table_to_memory(const std::filesystem::path& path, const Descriptor& locked);
+// memory would not outlive the agent, and nor might a login user's file. A table that has been cleared away
+// while it was open moves again. It may grow to `bytes`.
+std::optional<Descriptor> move_table_to_memory(const std::filesystem::path& path, const Descriptor& locked,
+                                               size_t bytes);
 
 }  // namespace ff

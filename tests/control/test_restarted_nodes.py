@@ -63,7 +63,7 @@ def test_the_unit_pauses_between_crashes_but_not_after_the_first(tmp_path: Path)
     words = shlex.split(line.replace("$$", "$").replace("sleep", "echo"))
 
     def pauses(result: str) -> bool:
-        given = {"SERVICE_RESULT": result, "RUNTIME_DIRECTORY": str(tmp_path)}
+        given = {"SERVICE_RESULT": result, "RUNTIME_DIRECTORY": f"{tmp_path}:{tmp_path}-tables"}
         return bool(subprocess.check_output(words, env=os.environ | given))
 
     assert not pauses("signal")

@@ -1,5 +1,6 @@
 """A table whose state_dir is on a disk moves to the machine's memory, unless its agent is in a container."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -11,8 +12,10 @@ import pytest
 from loopback_fabric import PROGRAM, Fabric, eventually, flowfabric
 
 AGENT = "west-agent"
-# It has a /dev/shm of its own, which goes with it.
-CONTAINER = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh"]
+IN_MEMORY = ("/run/flowfabric-tables/table-", "/dev/shm/flowfabric-")
+# It has a /run and a /dev/shm of its own, which go with it.
+OWN_MEMORY = "mount -t tmpfs none /run && mount -t tmpfs none /dev/shm"
+CONTAINER = ["unshare", "--mount", "sh", "-c", f'{OWN_MEMORY} && exec "$@"', "sh"]
 
 pytestmark = pytest.mark.skipif(
     Path("/proc/self/ns/pid").readlink().name != "pid:[4026531836]",
@@ -61,7 +64,7 @@ def test_a_container_keeps_it_on_the_disk_and_the_machine_moves_it_whole(files: 
     for _ in range(2):
         files.restart(AGENT)
         assert_keeps(files, before, port)
-        assert table.readlink().parent == Path("/dev/shm")
+        assert str(table.readlink()).startswith(IN_MEMORY)
 
 
 def start_as_a_login_user(fabric: Fabric) -> None:
@@ -153,7 +156,7 @@ def test_a_login_users_table_stays_on_the_disk(files: Fabric, table: Path) -> No
 
 def own_files_in_memory(fabric: Fabric) -> set[Path]:
     maps = Path(f"/proc/{fabric.processes[AGENT].pid}/maps").read_text()
-    return {Path(word) for word in maps.split() if word.startswith("/dev/shm/flowfabric-")}
+    return {Path(word) for word in maps.split() if word.startswith(IN_MEMORY)}
 
 
 def test_an_agent_puts_back_what_is_cleared_out_of_dev_shm(files: Fabric, table: Path) -> None:
@@ -172,14 +175,61 @@ class TableLostError(AssertionError):
     pass
 
 
+@contextlib.contextmanager
+def on_a_machine_of_its_own(fabric: Fabric, size_of_run: str) -> Iterator[Callable[[str], None]]:
+    """Yields what kills the agent, runs a script on its machine, and starts it again.
+
+    The machine is a mount namespace, whose first process seems to have the same /run and /dev/shm.
+    """
+    script = f"""{OWN_MEMORY}; cp /proc/self/mountinfo /run/first; mount --bind /run/first /proc/1/mountinfo
+        mount -o remount,size={size_of_run} /run; echo; exec cat"""
+    pipe = subprocess.PIPE
+    with subprocess.Popen(["unshare", "--mount", "sh", "-ec", script], stdin=pipe, stdout=pipe) as machine:
+        assert machine.stdout is not None
+        assert machine.stdout.readline()
+        there = ["nsenter", f"--mount=/proc/{machine.pid}/ns/mnt"]
+
+        def restart(meanwhile: str) -> None:
+            fabric.kill(AGENT)
+            subprocess.run([*there, "sh", "-ec", meanwhile], check=True)
+            fabric.spawn(AGENT, there, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
+            eventually(lambda: fabric.status(AGENT)["ready"])
+
+        fabric.kill(AGENT)
+        flowfabric("agent", "--leave", "--config", fabric.file(AGENT))
+        (fabric.folder / "west-state" / "table").readlink().unlink()
+        fabric.spawn(AGENT, there, [PROGRAM, "agent", "--config", fabric.file(AGENT)])
+        eventually(lambda: fabric.status(AGENT)["ready"])
+        yield restart
+
+
+def clear_dev_shm_between_two_agents(fabric: Fabric, size_of_run: str) -> None:
+    with on_a_machine_of_its_own(fabric, size_of_run) as restart:
+        port = eventually(lambda: fabric.player_of("west"))
+        before = fabric.status(AGENT)
+        for meanwhile in ("true", "find /dev/shm -mindepth 1 -delete"):
+            restart(meanwhile)
+            if meanwhile != "true" and fabric.status(AGENT)["self"] != before["self"]:
+                raise TableLostError
+            assert_keeps(fabric, before, port)
+
+
+@pytest.mark.usefixtures("table")
+def test_a_table_outlives_a_clearing_of_dev_shm_between_two_agents(files: Fabric) -> None:
+    clear_dev_shm_between_two_agents(files, "4G")
+
+
 @pytest.mark.xfail(strict=True, raises=TableLostError)
 @pytest.mark.usefixtures("table")
-def test_known_issue_a_table_outlives_a_clearing_of_dev_shm_between_two_agents(files: Fabric) -> None:
-    before = files.status(AGENT)["self"]["id"]
-    paths = own_files_in_memory(files)
-    files.kill(AGENT)
-    for path in paths:
-        path.unlink()
-    files.start(AGENT)
-    if eventually(lambda: files.status(AGENT))["self"]["id"] != before:
-        raise TableLostError
+def test_known_issue_so_does_one_that_has_no_room_in_run(files: Fabric) -> None:
+    clear_dev_shm_between_two_agents(files, "64k")
+
+
+def test_one_that_is_in_dev_shm_already_opens_there(files: Fabric, table: Path) -> None:
+    """As every moved table of 0.5.1 is."""
+    with on_a_machine_of_its_own(files, "64k") as restart:
+        port = eventually(lambda: files.player_of("west"))
+        before = files.status(AGENT)
+        restart("mount -o remount,size=4G /run")
+        assert_keeps(files, before, port)
+        assert table.readlink().parent == Path("/dev/shm")

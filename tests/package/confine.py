@@ -39,9 +39,9 @@ def open_devices(unit: dict[str, str]) -> None:
 
 
 def protect_files(unit: dict[str, str]) -> None:
-    """Everything is read-only but the runtime directory."""
-    if "RuntimeDirectory" in unit:
-        folder = f"/run/{unit['RuntimeDirectory']}"
+    """Everything is read-only but the runtime directories."""
+    for name in unit.get("RuntimeDirectory", "").split():
+        folder = f"/run/{name}"
         subprocess.check_call(
             ["install", "-d", "-o", unit["User"], "-m", unit["RuntimeDirectoryMode"], folder]
         )

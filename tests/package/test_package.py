@@ -83,8 +83,8 @@ def test_a_node_runs_ahead_of_the_game_servers(root, role):
 
 
 def test_the_agents_table_outlives_a_restart(root):
-    assert {"RuntimeDirectory=flowfabric", "RuntimeDirectoryPreserve=yes"} <= set(
-        unit_text(root, "agent").split()
+    assert {"RuntimeDirectory=flowfabric flowfabric-tables", "RuntimeDirectoryPreserve=yes"} <= set(
+        unit_text(root, "agent").splitlines()
     )
 
 
