@@ -305,6 +305,7 @@ Entries from before 0.5.0 use these names:
 - [Without etcd, fragments were sent to meet at a dead forwarder](meeting-places.md) (0.5.1)
 - [A forwarder whose wall clock had stepped back was not heard without etcd](outdated-numbers.md) (0.5.1)
 - [Leaving the table on its disk, so that clearing `/dev/shm` cannot lose it](table-stays-on-its-disk.md) (0.5.1)
+- [A moved table prefers `/run`](table-in-run.md) (0.6.0)
 - [Sending unknown UDP flows to the host whose table is in doubt](unknown-flows-to-the-doubted-host.md) (0.5.1)
 - [Voting before the hosts' lists are in](voting-during-a-rebuild.md) (0.5.1)
 
@@ -424,6 +425,7 @@ Entries from before 0.5.0 use these names:
 - [One program for all threads, and its speed](one-program.md) (0.5.0)
 - [Open connections in the kernel](open-connections-in-the-kernel.md) (0.3.0)
 - [A removed announcement, and a second agent's filter](removed-announcement.md) (0.3.0)
+- [Only BIRD 2 announces a forwarder](other-routing-daemons.md) (0.6.0)
 - [A short way through the host](routine-packets.md) (0.5.0)
 - [XDP, and a source port for each flow](xdp-and-source-ports.md) (0.3.0)
 - [A route with no next hop counted as announced](bird-next-hop.md) (0.5.1)
@@ -463,6 +465,9 @@ Entries from before 0.5.0 use these names:
 - [A new match's first players got an error after its claim was granted](reused-address-refused.md) (0.5.1)
 - [A hold names its server](server-records.md) (0.5.1)
 - [A container with a bandwidth limit lost its players' datagrams](slow-arp-answers.md) (0.5.1)
+- [The agent's ARP questions kept a guest from its address](asking-from-no-address.md) (0.6.0)
+- [A host closed again just after its carrier returned](gateway-after-carrier.md) (0.6.0)
+- [Long datagrams with IP options were lost](long-datagrams-with-options.md) (0.6.0)
 - [A new TCP connection reset an open one at the same target](twin-connection.md) (0.5.1)
 - [A container that vanished at its agent's restart hung its players](vanished-during-a-restart.md) (0.5.1)
 - [A renumbered container's UDP players hung for 30 s](renumbered-container.md) (0.5.1)
@@ -491,7 +496,7 @@ Entries from before 0.5.0 use these names:
 - [A firewall's reload gave UDP players an error](reload-drew-errors.md) (0.5.1)
 - [A firewall was noticed late if the client resent seldom](seldom-resends.md) (0.5.1)
 - [A named target never learnt an IPv6 path's MTU from its fragments](too-big-for-fragments.md) (0.5.1)
-- [One client port cannot use two redirected ports of a wildcard server](two-redirects-from-one-port.md) (0.5.1)
+- [One client port at two redirected ports of one server](two-redirects-from-one-port.md) (0.6.0)
 - [TCP players hung behind a source check that no probe finds](unheard-syn-acks.md) (0.5.1)
 - [A reply came from a mapped port's target](unnoticed-shaper.md) (0.5.1)
 
@@ -563,11 +568,9 @@ Entries from before 0.5.0 use these names:
 - [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
 - [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
 - [A new firewall rule does not stop a container's open TCP connection](ban-misses-open-tcp.md) (0.5.1)
-- [Very long datagrams with IP options are lost](long-datagrams-with-options.md) (0.5.1)
 - [Ten of 20,000 seeds break a promise with no known issue to blame](untraced-seeds.md) (0.5.1)
 - [Members that join an etcd after `--force-new-cluster` can differ from it](regrown-etcd.md) (0.5.1)
 - [The kernel's tests failed by chance](kernel-flakes.md) (0.5.1)
-- [A host closes again just after its carrier returns](gateway-after-carrier.md) (0.5.1)
 - [Newcomers to a claimed port were refused while its agent restarted](claimants-restart.md) (0.5.1)
 - [A drain does not keep out a stranger who has seen the server's id](seen-server-id.md) (0.5.1)
 - [One claim token could end every match](owners-token.md) (0.5.1)

@@ -14,12 +14,12 @@ A firewall that drops untracked packets costs such a flow one datagram. The agen
 **The same kind.**
 
 - NAT keeps two flows apart only if it remembers the first, which it does not after a flush, a rest or a restart of the agent. The server then saw one client for both. So the agent lists the redirected flows by client, and reminds NAT of them before it lets that client's next flow in.
-- NAT still leads back some of the second flow's replies. They look like the first flow's with a wrong source, and were changed. The kernel now looks for the second flow's note first.
+- NAT still leads back some of the second flow's replies. They look like the first flow's with a wrong source, and were changed. The kernel now looks for the second flow's note first. That alone failed once a full map had dropped the note, so it also leaves a reply that NAT has given another redirected port.
 - If the server's own port is one of the two, the second flow passed for the answer to a wildcard socket's reply, and met no NAT rule. The agent removes that entry first.
 
-**What is left,** by reading.
+**What is left.**
 
 - NAT gives no second port to a flow that no rule matches. A client that asks a wildcard socket both at its own port and through a redirect is one client to that socket, and replies are matched by their order.
-- A bound server's reply to a resting second flow can go to the first, if 131,072 other flows have pushed its note out within the two minutes that NAT remembers it.
+- A reply to a resting second flow can still go to the first, if 131,072 other flows push its note out within the two minutes that NAT remembers it. That takes a server whose own port is the second one, or a wildcard one behind a rule that changes only the port. It is a known issue.
 
-**Tests.** `tests/kernel/test_redirected_twins.py`. All of its 30 cases fail on 0.5.1.
+**Tests.** `tests/kernel/test_redirected_twins.py`. The first 30 cases all fail on 0.5.1. The two for a dropped note failed on the first form of this fix.

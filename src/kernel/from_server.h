@@ -63,10 +63,13 @@ inline bool is_local_datagram(const Hand& hand) {
 [[gnu::noinline]] static inline bool is_led_back(Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   const bool has_rules_source = packet.ttl == kRuleTtl || packet.ttl == kUnsureTtl;
-  if (has_rules_source && hand.peer.end.port == packet.source.port) return false;
+  const bool has_own_port = hand.peer.end.port == packet.source.port;
+  if (has_rules_source && has_own_port) return false;
   hand.flow = {packet.destination, packet.source};
   const FlowTarget* known = flow_targets.find(hand.flow);
-  return known != nullptr && known->seen_port != 0 && known->target.server.port == hand.peer.end.port;
+  // NAT may remember the flow for longer than a full map does.
+  if (known == nullptr) return !has_rules_source && !has_own_port && is_on_targeted_port(hand.flow);
+  return known->seen_port != 0 && known->target.server.port == hand.peer.end.port;
 }
 
 // What a server's packet answers, with its key in `hand.peer`. Null if the packet keeps its source for now.

@@ -133,6 +133,31 @@ def test_a_second_flow_is_kept_apart_from_one_that_nat_has_forgotten(
 
 
 @both_families
+def test_a_reply_that_nat_leads_back_needs_no_note(lab: Lab, family: int) -> None:
+    with twins(lab, family, own_address(lab, family)) as both:
+        both.join()
+        empty_kernel_notes(lab)
+        both.client_speaks(0)
+        both.server_speaks(1)
+        both.talk()
+
+
+class WrongFlowError(Exception):
+    """A reply has come from the other flow's port."""
+
+
+@pytest.mark.xfail(strict=True, raises=WrongFlowError, reason="docs/known-issues.md")
+def test_known_issue_nor_does_one_from_a_server_at_the_second_port(lab: Lab) -> None:
+    with twins(lab, V4, own_address(lab, V4), to=1) as both:
+        both.join()
+        empty_kernel_notes(lab)
+        both.client_speaks(0)
+        both.server.sendto(b"state", both.players[1])
+        if both.client.recvfrom(100)[1] != both.ends[1]:
+            raise WrongFlowError
+
+
+@both_families
 def test_a_socket_that_connects_to_the_second_hears_it_alone(lab: Lab, family: int) -> None:
     with twins(lab, family) as both:
         both.join()
