@@ -1,13 +1,14 @@
 #include "lab/fleet/clock_keeper.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <span>
 
+#include "io/descriptor.h"
 #include "lab/fleet/machine.h"
 #include "packet/time.h"
 
@@ -16,7 +17,9 @@ namespace {
 
 constexpr Nanos kPieceLength = 1ms;
 constexpr Nanos kMostLead = 4ms;
-// The keeper does not see etcd's threads, or one that a packet wakes early. The factor shrinks their stalls.
+// A thread that is woken early is only found when its slot's turn comes. The factor shrinks its wait till
+// then.
+constexpr int kLooksForEachPiece = 8;
 constexpr double kLeastFactor = 2;
 // A factor that fits the load spares the sleepers from waking to a clock that stands.
 constexpr double kFactorRise = 1.05;
@@ -25,10 +28,12 @@ constexpr Nanos kLongestStand = 5s;  // Of real time. Then whoever holds the clo
 
 // The kernel's letter for what a thread does, or 0 if it is gone.
 char state_of(pid_t thread) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread)), line);
+  constexpr size_t kStateIsWithin = 64;
+  const Descriptor file(open(fmt::format("/proc/{0}/task/{0}/stat", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  std::string line(kStateIsWithin, ' ');
+  if (read(file.get(), line.data(), line.size()) <= 0) return '\0';
   const size_t name_end = line.rfind(") ");
-  return name_end == std::string::npos ? '\0' : line[name_end + 2];
+  return line.at(name_end + 2);
 }
 
 // Not if a fault has stopped or killed it, or if it waits for another thread.
@@ -73,10 +78,12 @@ ClockKeeper::ClockKeeper(SharedClock& clock) : clock_(clock), factor_(clock.piec
 void ClockKeeper::keep(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "lab-clock");
   prefer_this_thread();
-  for (Nanos laid_at = read_real_clock(); !stop.stop_requested(); free_a_slot()) {
+  for (Nanos laid_at = read_real_clock(); !stop.stop_requested();) {
     const SharedClock::Reading reading = clock_.read([] { return read_real_clock(); });
     const bool is_stuck = read_real_clock() - laid_at > kLongestStand;
-    const Nanos until = earliest_due(reading.now, is_stuck) + kMostLead;
+    for (int look = 0; look < kLooksForEachPiece && !reading.stands; ++look) look_at_next_slot(reading.now);
+    const Nanos until =
+        std::min(earliest_due(reading.now, is_stuck), earliest_woken(reading.now, is_stuck)) + kMostLead;
     if (clock_.has_one_pace() || lay_pieces(until, reading.stands)) laid_at = read_real_clock();
     const timespec nap = timespec_of(scaled(kPieceLength, factor_));
     syscall(SYS_nanosleep, &nap, nullptr);
@@ -99,6 +106,14 @@ Nanos ClockKeeper::earliest_due(Nanos now, bool is_stuck) {
   return earliest;
 }
 
+Nanos ClockKeeper::earliest_woken(Nanos now, bool is_stuck) {
+  std::erase_if(woken_, [&](const Woken& woken) {
+    if (is_stuck || woken.slot->due.load() != woken.due) return true;
+    return woken.seen_at <= now - (kMostLead / 2) && state_of(woken.slot->owner) != 'R';
+  });
+  return woken_.empty() ? now : woken_.front().seen_at;
+}
+
 bool ClockKeeper::lay_pieces(Nanos until, bool has_stood) {
   const int64_t count = ((until - clock_.origin) / kPieceLength) - (clock_.newest + 1);
   if (count > 0 && has_stood) factor_ *= kFactorRise;
@@ -113,10 +128,15 @@ bool ClockKeeper::lay_pieces(Nanos until, bool has_stood) {
   return count > 0;
 }
 
-void ClockKeeper::free_a_slot() {
-  next_to_free_ = next_to_free_ + 1 < clock_.slots_used ? next_to_free_ + 1 : 0;
-  ClockSlot& slot = clock_.slots[next_to_free_];
-  if (slot.owner == 0 || sched_getscheduler(slot.owner) >= 0) return;
+void ClockKeeper::look_at_next_slot(Nanos now) {
+  next_slot_ = next_slot_ + 1 < clock_.slots_used ? next_slot_ + 1 : 0;
+  ClockSlot& slot = clock_.slots[next_slot_];
+  const pid_t owner = slot.owner;
+  const Nanos due = slot.due;
+  if (owner == 0) return;
+  const char state = state_of(owner);
+  if (state == 'R' && due > now && slot.signal == 0) woken_.push_back({&slot, due, now});
+  if (state != '\0' || sched_getscheduler(owner) >= 0) return;
   slot.due = kEndOfTime;
   slot.signal = 0;
   slot.owner = 0;

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "lab/fleet/preload/shared_clock.h"
 
@@ -21,15 +22,24 @@ class ClockKeeper {
   explicit ClockKeeper(SharedClock& clock);
 
  private:
+  // A thread that a packet or another thread has woken early, and that has yet to say so.
+  struct Woken {
+    const ClockSlot* slot;
+    Nanos due;
+    Nanos seen_at;
+  };
+
   void keep(const std::stop_token& stop);
   // Also sets off the timers that are due.
   Nanos earliest_due(Nanos now, bool is_stuck);
+  Nanos earliest_woken(Nanos now, bool is_stuck);
   bool lay_pieces(Nanos until, bool has_stood);
-  void free_a_slot();
+  void look_at_next_slot(Nanos now);
 
   SharedClock& clock_;
   double factor_;
-  size_t next_to_free_ = 0;
+  size_t next_slot_ = 0;
+  std::vector<Woken> woken_;
   std::jthread thread_;
 };
 

@@ -74,7 +74,9 @@ pid_t spawn(Command command, std::optional<int> detached_input = std::nullopt) {
   for (char** variable = environ; *variable != nullptr; ++variable) launch.environment.push_back(*variable);
   launch.environment.push_back(nullptr);
   if (!command.cores.empty()) launch.cores = core_set(command.cores);
-  return start_child(launch);
+  const pid_t pid = start_child(launch);
+  if (command.on_start) command.on_start(pid);
+  return pid;
 }
 
 Descriptor watch_process(Poller& poller, pid_t pid, size_t token) {

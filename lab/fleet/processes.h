@@ -5,6 +5,7 @@
 #include <csignal>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -21,6 +22,7 @@ struct Command {
   std::vector<std::string> environment;  // NAME=value, on top of the parent's.
   std::filesystem::path log;             // Takes standard output and error.
   std::vector<int> cores;                // Empty: any that the parent may use.
+  std::function<void(pid_t)> on_start;   // Optional.
 };
 
 struct Usage {

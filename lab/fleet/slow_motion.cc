@@ -70,6 +70,12 @@ void SlowMotion::install(Command& command, const char* kind) const {
   std::ranges::copy(preloading(), std::back_inserter(command.environment));
   command.environment.push_back(fmt::format("{}={}", kSlowClockVariable, path_));
   command.environment.push_back(fmt::format("{}=1", kind));
+  // Until the process has loaded its libraries, it cannot ask the clock to wait for it.
+  command.on_start = [this](pid_t pid) {
+    ClockSlot& slot = clock_.claim_slot(pid);
+    slot.is_timed = false;
+    slot.due = clock_.read([] { return read_real_clock(); }).now;
+  };
 }
 
 void SlowMotion::check_etcd() const {

@@ -31,12 +31,15 @@ constinit Image image;
 
 int read_for_go(clockid_t clock, timespec* now) {
   if (!slow_clock->go_has_read) slow_clock->go_has_read = true;
+  note_waking();
   return read_clock(clock, now);
 }
 
 }  // namespace
 
 void lend_clock_to_go(char** environment) {
+  // Without cgo, Go starts its threads by itself, and they have no thread-local variables.
+  if (dlsym(RTLD_DEFAULT, "_cgo_topofstack") == nullptr) return;
   const auto address = reinterpret_cast<uintptr_t>(&image);
   image.symbols[1].st_value = reinterpret_cast<uintptr_t>(read_for_go) - address;
   while (*environment != nullptr) ++environment;

@@ -30,7 +30,6 @@ int read_clock(clockid_t clock, timespec* now);
 
 // threads.cxx
 void limit_to_one_core();
-ClockSlot& claim_slot(pid_t owner);
 // Sleeps until the slowed clock has caught up with the CPU time that this thread of a node has used.
 void pay_for_cpu();
 void note_wait(Nanos end, bool is_timed);

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <cstdlib>
 #include <ctime>
 
 namespace ff::lab {
@@ -74,6 +75,19 @@ struct SharedClock {
       if (newest - last >= kPieces / 4) continue;  // The pieces may have been written over.
       return {origin + (index * piece_length) + into, factor, into == piece_length};
     }
+  }
+
+  ClockSlot& claim_slot(pid_t owner) {
+    for (size_t index = 0; index < kSlots; ++index) {
+      ClockSlot& slot = slots[index];
+      pid_t nobody = 0;
+      if (slot.owner != 0 || !slot.owner.compare_exchange_strong(nobody, owner)) continue;
+      slot.due = kEndOfTime;
+      for (size_t used = 0; used <= index && !slots_used.compare_exchange_weak(used, index + 1);) {
+      }
+      return slot;
+    }
+    abort();
   }
 
   const Piece& piece(int64_t index) const { return pieces[index % kPieces]; }

@@ -34,7 +34,7 @@ constinit thread_local Thread self;
 
 void publish(Nanos due, bool is_timed) {
   if (slow_clock->has_one_pace()) return;
-  if (self.slot == nullptr) self.slot = &claim_slot(gettid());
+  if (self.slot == nullptr) self.slot = &slow_clock->claim_slot(gettid());
   self.slot->is_timed = is_timed;
   self.slot->due = due;
 }
@@ -54,19 +54,6 @@ Nanos unless_stopped(Nanos position, Nanos now) { return position < now - kMostB
 void limit_to_one_core() {
   has_one_core = true;
   pay_for_cpu();
-}
-
-ClockSlot& claim_slot(pid_t owner) {
-  for (size_t index = 0; index < SharedClock::kSlots; ++index) {
-    ClockSlot& slot = slow_clock->slots[index];
-    pid_t nobody = 0;
-    if (slot.owner != 0 || !slot.owner.compare_exchange_strong(nobody, owner)) continue;
-    slot.due = kEndOfTime;
-    for (size_t used = 0; used <= index && !slow_clock->slots_used.compare_exchange_weak(used, index + 1);) {
-    }
-    return slot;
-  }
-  abort();
 }
 
 void pay_for_cpu() {
@@ -96,7 +83,7 @@ void note_wait(Nanos end, bool is_timed) {
   publish(end, is_timed);
 }
 
-// A thread of the lab pays nothing. It stays due from its waking until it waits again.
+// A thread of the lab or of etcd pays nothing. It stays due from its waking until it waits again.
 void note_waking() {
   self.position = std::max(self.position, read_slow().now);
   publish(self.position, false);

@@ -144,7 +144,7 @@ int timerfd_settime(int fd, int flags, const itimerspec* timer, itimerspec* old)
 int timer_create(clockid_t clock, sigevent* event, timer_t* timer) noexcept {
   if (slow_clock == nullptr || event == nullptr || event->sigev_notify != SIGEV_SIGNAL)
     return REAL(timer_create)(clock, event, timer);
-  ClockSlot& slot = claim_slot(getpid());
+  ClockSlot& slot = slow_clock->claim_slot(getpid());
   slot.signal = event->sigev_signo;
   *timer = &slot;
   return 0;
