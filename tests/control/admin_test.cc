@@ -143,6 +143,15 @@ TEST_F(AdminTest, TheTokenForMetricsOnlyReads) {
   EXPECT_THAT(fetch("/reload", header, true), AllOf(HasSubstr("401"), HasSubstr("key token --change")));
 }
 
+TEST_F(AdminTest, ARefusalNamesTheWeakestTokenThatWouldDo) {
+  const std::string stale = "Authorization: Bearer " + std::string(token.size(), '0');
+  for (const char* path : {"/claim?ports=1", "/release?ports=1", "/claim?owner=%3Cb%3E"})
+    EXPECT_THAT(fetch(path, stale, true), HasSubstr("`flowfabric key token --claim`"));
+  EXPECT_THAT(fetch("/claim?ports=1&owner=m-7", stale, true), HasSubstr("key token --claim --owner m-7`"));
+  EXPECT_THAT(fetch("/server-id", "Host: far.example"), HasSubstr("`flowfabric key token --claim`"));
+  EXPECT_THAT(fetch("/claims", "Host: far.example"), HasSubstr("`flowfabric key token`"));
+}
+
 TEST_F(AdminTest, TheHeadlineNamesADeadSiteAndALostQuorum) {
   const auto headline = [&] {
     const std::string page = fetch("/");

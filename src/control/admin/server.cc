@@ -80,6 +80,17 @@ AdminRequest read_target(const Request& request) {
   return result;
 }
 
+bool is_for_game_servers(const AdminRequest& request) {
+  return request.is_about_claims() || request.path == "/server-id";
+}
+
+// As the options of `key token`.
+std::string weakest_token_for(AdminRequest request) {
+  if (!is_for_game_servers(request)) return request.post ? " --change" : "";
+  const std::string& owner = request.query["owner"];
+  return !owner.empty() && is_plain_name(owner) ? " --claim --owner " + owner : " --claim";
+}
+
 http::response<http::string_body> to_http(AdminResponse answer) {
   http::response<http::string_body> response;
   response.result(answer.status);
@@ -121,11 +132,9 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     const std::string& owner = target.query["owner"];
     return std::ranges::any_of(keys, [&](const ClusterKey& key) {
       if (is_offered(change_token(key))) return true;
-      const bool is_server =
-          is_offered(claim_token(key)) || (!owner.empty() && is_offered(owners_token(key, owner)));
-      if (target.path == "/server-id" && is_server) return true;
-      if (request.method() != http::verb::post) return is_offered(read_token(key));
-      return target.is_about_claims() && is_server;
+      if (!target.post && is_offered(read_token(key))) return true;
+      return is_for_game_servers(target) &&
+             (is_offered(claim_token(key)) || (!owner.empty() && is_offered(owners_token(key, owner))));
     });
   }
 
@@ -172,7 +181,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     }
     if (!allows(request)) {
       co_return AdminResponse{401, fmt::format("This needs the token that `flowfabric key token{}` prints.\n",
-                                               request.method() == http::verb::post ? " --change" : "")};
+                                               weakest_token_for(read_target(request)))};
     }
     co_return co_await handle(request, /*is_signed=*/false);
   }
