@@ -785,13 +785,13 @@ TEST_F(ResizedTest, ACommandPassesByAMemberThatWasForcedApartAndDoesNotListItsPe
   cluster.force_the_first_apart();
   for (const std::string& url : cluster.urls()) etcd::Client({{url}}, 60s).run(etcd::Txn().read("ready"));
   const std::string key = KeySpace(config).overrides(0, "h0");
-  for (const bool closes : {false, true}) {
+  for (const std::string_view way : {"lost", "closed", "put off"}) {
     SlowLink link(cluster.address(0), 0s);
-    link.lose_member_lists(closes);
+    way == "put off" ? link.put_off_member_lists() : link.lose_member_lists(way == "closed");
     config.etcd.endpoints[0] = link.url();
     Operator(config, 60s).set_backend_draining("s0", "h0", std::nullopt, true);
     etcd::Client others({{cluster.urls()[1]}}, 60s);
-    EXPECT_TRUE(others.run(etcd::Txn().read(key)).find(key).exists()) << closes;
+    EXPECT_TRUE(others.run(etcd::Txn().read(key)).find(key).exists()) << way;
     others.run(etcd::Txn().erase(key));
   }
 }

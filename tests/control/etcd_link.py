@@ -18,8 +18,10 @@ class EtcdLink:
         self.listener = socket.create_server((f"{fabric.net}.9", 0))
         self.url = "http://{}:{}".format(*self.listener.getsockname())
         self.on_request: Callable[[bytes], None] = lambda _: None
+        self.own_answer: Callable[[bytes], bytes | None] = lambda _: None  # In place of etcd's.
         self.answers = threading.Event()
         self.answers.set()
+        self.delay_s = 0.0  # Of each request.
         self.is_open = True
         self.passes_ends = True
         self.streams: list[bytearray] = []
@@ -42,9 +44,13 @@ class EtcdLink:
             while (data := source.recv(1 << 20)) and self.is_open:
                 if requests is None:
                     self.answers.wait()
+                elif answer := self.own_answer(data):
+                    source.sendall(answer)
+                    continue
                 else:
                     requests += data
                     self.on_request(data)
+                    time.sleep(self.delay_s)
                 sink.sendall(data)
         if requests is None and not self.passes_ends:
             return
@@ -57,13 +63,15 @@ class EtcdLink:
         self.is_open = False
         time.sleep(1)
 
-    def writes(self) -> list[bytes]:
-        bodies = [
+    def transactions(self) -> list[bytes]:
+        return [
             stream[head.end() :][: int(head[1])]
             for stream in map(bytes, self.streams)
             for head in TRANSACTION.finditer(stream)
         ]
-        return [body for body in bodies if b"request_put" in body or b"request_delete" in body]
+
+    def writes(self) -> list[bytes]:
+        return [body for body in self.transactions() if b"request_put" in body or b"request_delete" in body]
 
     def deliver_again(self, transaction: bytes) -> None:
         DIRECT.open(f"{self.etcd}/v3/kv/txn", transaction).close()

@@ -29,6 +29,8 @@ class SlowLink {
   void stall() { is_stalled_ = true; }
   // From now on a request for the list of members gets no answer, or its connection is closed.
   void lose_member_lists(bool closes) { lists_ = closes ? Lists::kClosed : Lists::kLost; }
+  // From now on it gets 429, as from a proxy that limits requests.
+  void put_off_member_lists() { lists_ = Lists::kPutOff; }
   // The open connections pass nothing more, like those of a proxy whose server has lost power.
   void silence() { ++silences_; }
   // From now on no new watch gets an answer, as through a proxy that waits for the end of each.
@@ -47,7 +49,7 @@ class SlowLink {
  private:
   using Tcp = boost::asio::ip::tcp;
   using Socket = std::shared_ptr<Tcp::socket>;
-  enum class Lists : uint8_t { kPassed, kLost, kClosed };
+  enum class Lists : uint8_t { kPassed, kLost, kClosed, kPutOff };
 
   // `needs_disk` is about the connection's last request.
   boost::asio::awaitable<void> copy(Socket from, Socket to, bool is_answer,
@@ -58,7 +60,9 @@ class SlowLink {
       const size_t size =
           co_await from->async_read_some(boost::asio::buffer(bytes), boost::asio::use_awaitable);
       if (lists_ != Lists::kPassed && absl::StrContains(bytes.substr(0, size), "/member/list")) {
-        if (lists_ == Lists::kClosed) from->close();
+        constexpr std::string_view kBusy = "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\n\r\n";
+        if (lists_ == Lists::kPutOff) boost::asio::write(*from, boost::asio::buffer(kBusy));
+        if (lists_ != Lists::kLost) from->close();
         co_return;
       }
       const bool is_watch = absl::StrContains(bytes.substr(0, size), "/v3/watch");

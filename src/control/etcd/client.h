@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <stop_token>
 
 #include "control/etcd/cluster_check.h"
@@ -78,6 +79,9 @@ class Client {
   size_t endpoint() const { return endpoint_; }
   bool has_one_endpoint() const { return config_.endpoints.size() == 1; }
   void prefer(size_t endpoint) { endpoint_ = endpoint; }
+  void leave_alone(size_t endpoint, Duration pause) {
+    left_alone_until_[endpoint] = std::chrono::steady_clock::now() + pause;
+  }
   void set_patience(Duration patience) { patience_ = patience; }
   // From now on an answer counts only if ClusterCheck accepts it. Another call has it check the next anew.
   void check_cluster() { cluster_ ? cluster_->doubt() : void(cluster_.emplace(http_, config_, stop_)); }
@@ -119,6 +123,7 @@ class Client {
   HttpClient http_;
   std::optional<ClusterCheck> cluster_;
   size_t endpoint_ = 0;
+  std::map<size_t, std::chrono::steady_clock::time_point> left_alone_until_;  // By endpoint.
   Duration answer_time_{};
   EtcdRevision last_put_ = EtcdRevision::kNone;
 };

@@ -16,8 +16,10 @@ bool ElectionWatch::new_leader() {
   // An empty transaction needs no quorum.
   if (!question_ && now >= next_) question_ = post(http_, config_, endpoint_, "/v3/kv/txn", "{}");
   if (!question_ || !question_->done()) return false;
-  const std::string term = header_field(*std::exchange(question_, nullptr), "raft_term");
-  next_ = now + std::max<Clock::duration>(kShortestRest, (now - next_) * kRestForEachAnswerTime);
+  const auto answered = std::exchange(question_, nullptr);
+  const std::string term = header_field(*answered, "raft_term");
+  const Duration shortest = answered->retry_after(kLongestRetryAfter).value_or(kShortestRest);
+  next_ = now + std::max<Clock::duration>(shortest, (now - next_) * kRestForEachAnswerTime);
   if (term.empty()) return false;
   const std::string before = std::exchange(term_, term);
   return !before.empty() && before != term;

@@ -15,6 +15,7 @@ class ElectionWatch {
 
   // True once for each new leader. To be called whenever `http` has run, and by due().
   bool new_leader();
+  void rest_until(Clock::time_point end) { next_ = question_ ? next_ : std::max(next_, end); }
   Clock::time_point due() const { return question_ ? Clock::time_point::max() : next_; }
 
  private:

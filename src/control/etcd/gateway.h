@@ -15,6 +15,16 @@ class Unavailable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A proxy before a member may ask for a pause. A node must not stay deaf to etcd for longer than this.
+inline constexpr Duration kLongestRetryAfter = 8s;
+
+class Busy : public Unavailable {
+ public:
+  Busy(const std::string& reason, Duration asked) : Unavailable(reason), pause(asked) {}
+
+  Duration pause;
+};
+
 // etcd no longer has the history that a watch or a read asked for.
 class Compacted : public Unavailable {
  public:

@@ -15,6 +15,8 @@ Watch::Watch(HttpClient& http, const EtcdConfig& config, size_t endpoint, const 
 }
 
 std::vector<Entry> Watch::take() {
+  if (const std::optional<Duration> pause = request_->retry_after(kLongestRetryAfter))
+    throw Busy(fmt::format("the watch is put off (HTTP {})", request_->status()), *pause);
   std::vector<Entry> changes;
   std::string& body = request_->body;
   size_t begin = 0;

@@ -75,7 +75,7 @@ bool ObjectWatch::advance(Time now) {
   } catch (const std::exception& error) {
     if (pause_ == Duration{}) spdlog::warn("cannot follow {} at the API server: {}", path_, error.what());
     pause_ = std::clamp(2 * pause_, kFirstPause, kLongestPause);
-    next_call_at_ = now + pause_;
+    next_call_at_ = now + (call_ ? call_->retry_after(kLongestRetryAfter) : std::nullopt).value_or(pause_);
     call_.reset();
     version_.clear();
   }

@@ -17,6 +17,8 @@ struct Environment {
   std::string node;
 };
 
+inline constexpr Duration kLongestRetryAfter = 60s;
+
 class Api {
  public:
   using Call = std::unique_ptr<HttpClient::Request>;

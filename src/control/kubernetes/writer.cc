@@ -57,7 +57,7 @@ void Writer::take_answer(Wanted& wanted, Time now) {
     spdlog::warn("cannot write {} at the API server: {}", wanted.write.path, call->failure());
   wanted.pause = std::clamp<Duration>(2 * wanted.pause, 250ms, call->was_refused() ? 60s : 4s);
   wanted.was_refused = call->was_refused();
-  wanted.due = is_taken ? Time::max() : now + wanted.pause;
+  wanted.due = is_taken ? Time::max() : now + call->retry_after(kLongestRetryAfter).value_or(wanted.pause);
 }
 
 void Writer::send(Wanted& wanted) {
