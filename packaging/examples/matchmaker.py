@@ -4,12 +4,17 @@
 usage: matchmaker.py TOKEN FIRST_PORT LAST_PORT AGENT_URL...
 """
 
+import contextlib
 import random
 import sys
 import urllib.error
 import urllib.request
 
 TAKEN = 409
+
+
+class DrainingError(Exception):
+    """The host takes no new matches."""
 
 
 def claim(agent: str, token: str, port: int, match: str) -> bool:
@@ -19,6 +24,8 @@ def claim(agent: str, token: str, port: int, match: str) -> bool:
     try:
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=5).close()
     except urllib.error.HTTPError as error:
+        if b'"draining":true' in error.read():
+            raise DrainingError from error
         if error.code != TAKEN:
             raise
         return False
@@ -26,13 +33,17 @@ def claim(agent: str, token: str, port: int, match: str) -> bool:
 
 
 def main(token: str, first: str, last: str, *agents: str) -> None:
-    agent, match = random.choice(agents), f"match-{random.getrandbits(64)}"
+    match = f"match-{random.getrandbits(64)}"
     ports = list(range(int(first), int(last) + 1))
     random.shuffle(ports)
-    free = next((port for port in ports if claim(agent, token, port, match)), None)
-    if free is None:
-        sys.exit("every port is taken")
-    print(agent, free)
+    for agent in random.sample(agents, len(agents)):
+        with contextlib.suppress(DrainingError):
+            free = next((port for port in ports if claim(agent, token, port, match)), None)
+            if free is None:
+                sys.exit("every port is taken")
+            print(agent, free)
+            return
+    sys.exit("every host is draining")
 
 
 if __name__ == "__main__":

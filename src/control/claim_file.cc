@@ -39,6 +39,8 @@ HeldClaim decode_claim(json row, bool is_doubted) {
   if (row.size() == 10) row.push_back(json::array());
   if (row.size() == 11) row.push_back(false);
   if (row.size() == 12) row.push_back(HeldClaim::kUnknownServer);
+  // Until version 0.6.0, any claim shared its target.
+  if (row.size() == 13) row.push_back(!row.at(10).empty());
   const bool is_leased = row.at(11);
   HeldClaim claim{.claimant = {row.at(2), row.at(3), decode_processes(row.at(7)), row.at(8)},
                   .ttl_s = row.at(4),
@@ -46,6 +48,7 @@ HeldClaim decode_claim(json row, bool is_doubted) {
                   .checked = is_leased,
                   .is_doubted = is_doubted && !is_leased,
                   .unread = row.at(9),
+                  .is_shared = row.at(13),
                   .is_leased = is_leased,
                   .server = row.at(12)};
   for (const json& target : row.at(10))
@@ -96,7 +99,8 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
       continue;
     }
     if (claim.is_dormant) continue;
-    ClaimedTarget& target = ports.targets[port] = {claim.targets, claim.server, claim.targeted_at};
+    ClaimedTarget& target =
+        ports.targets[port] = {claim.targets, claim.is_shared, claim.server, claim.targeted_at};
     if (claim.claimant.are_all_seen()) {
       for (const ServerProcess& process : claim.claimant.processes) target.processes.push_back(process.id);
     }
@@ -162,7 +166,7 @@ void ClaimFile::save(const HeldClaims& claims) const {
     const bool is_sure = claim.confirmed && !(claim.is_doubted && claim.is_live());
     rows.push_back({port.service, port.port, backend, owner, claim.ttl_s, claim.is_live(), is_sure,
                     encode_processes(processes), are_visible, claim.unread, targets, claim.is_leased,
-                    claim.server});
+                    claim.server, claim.is_shared});
     if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
   }
   const std::string text = with_checksum({{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}});

@@ -33,6 +33,7 @@ struct HeldClaim {
   EtcdRevision unread = EtcdRevision::kNone;  // Its write, until the forwarders are known to have read that.
   bool is_read_late = false;                  // So etcd may have been rebuilt without that write.
   Targets targets{};
+  bool is_shared = false;  // Other owners' claims that say so too may have those targets.
   Clock::time_point targeted_at{};
   Clock::time_point target_repeated_at{};  // By a renewal, which may be the next container's.
   Clock::time_point vanished_after{};      // If its target's end has ended it: when that was last seen.

@@ -16,7 +16,8 @@
 namespace ff {
 namespace {
 
-constexpr std::array kParameters{"ports", "owner", "ttl_s", "backend", "process", "pid_namespace", "target"};
+constexpr std::array kParameters{"ports",   "owner",         "ttl_s",  "backend",
+                                 "process", "pid_namespace", "target", "shared"};
 
 void require(bool holds, const std::string& problem) {
   if (!holds) throw InputError(problem);
@@ -180,6 +181,8 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
           fmt::format("ports: {} at most in one request", kMaxPortsInAClaim));
   require(!query.contains("ttl_s") || absl::SimpleAtoi(query["ttl_s"], &read.ttl_s),
           "ttl_s: expected a number of seconds");
+  require(!query.contains("shared") || absl::SimpleAtob(query["shared"], &read.is_shared),
+          "shared: expected true or false");
   read_process(query, read);
   require(read.claimant.owner.empty() || is_plain_name(read.claimant.owner),
           "owner: expected letters, digits, '.', '_' or '-'");

@@ -40,6 +40,7 @@ struct ClaimRequest {
   Claimant claimant;
   uint32_t ttl_s = 0;                      // 0: for as long as the host lives.
   Targets targets{};                       // Of the first port.
+  bool is_shared = false;                  // Its server runs other owners' matches at those targets too.
   std::optional<ServiceId> any_port_of{};  // The book finds the port.
   std::set<uint16_t> predecessors{};       // The backends whose place the claimant's has taken.
 

@@ -303,6 +303,7 @@ struct ControlPlane::Parts {
   ClaimedPorts first_claimed;  // As the file had them, so that no player reaches another backend meanwhile.
   PortsByBackend ended_claims;
   SupersededBackends superseded;
+  std::bitset<kMaxBackendsPerHost> drained_backends;
   ClaimBook::Progress claims_progress;
   SocketDrops socket_drops;
   std::optional<NamedTargets> targets;
@@ -383,6 +384,7 @@ void ControlPlane::update(Agent& agent, Time now) {
     for (const BackendRecord& backend :
          overridden(backend_records(config().backends), parts_->view.overrides)) {
       const bool failing = !parts_->applied->healthy[backends.size()];
+      parts_->drained_backends[backends.size()] = backend.draining;
       // Unlike a drain, a cordon never refuses the players of a match that runs here.
       backends.push_back({.service = backend.service,
                           .weight = parts_->applied->is_cordoned ? 0 : backend.weight,
@@ -437,7 +439,8 @@ void ControlPlane::note(LeaseNeed need) {
 }
 
 void ControlPlane::note_claims_read(const Agent& agent) {
-  const ClaimBook::Progress progress{parts_->claimed().version, agent.claims_read(), parts_->view.rebuilt_at};
+  const ClaimBook::Progress progress{parts_->claimed().version, agent.claims_read(), parts_->view.rebuilt_at,
+                                     parts_->drained_backends};
   if (std::exchange(parts_->claims_progress, progress) != progress)
     parts_->background.post([parts = parts_.get(), progress] { parts->claims->note(progress); });
 }

@@ -21,7 +21,8 @@ struct ClaimedTarget {
   bool operator==(const ClaimedTarget&) const = default;
 
   Targets targets;
-  uint64_t server = 0;  // See HeldClaim.
+  bool is_shared = false;  // See HeldClaim for these two.
+  uint64_t server = 0;
   std::chrono::steady_clock::time_point targeted_at{};
   // It ends with the last of these, unless there are none.
   boost::container::small_vector<pid_t, 2> processes{};

@@ -144,7 +144,7 @@ void HostServers::on_claim(uint16_t port, const ClaimedTarget& claim, const Clai
   for (const Endpoint& target : claim.targets) {
     if (silent_.contains(target.address)) vouched_.try_emplace(target.address, claim.targeted_at);
     watch_.expect(target.address);
-    if (last != nullptr && last->server == claim.server) continue;
+    if (claim.is_shared || (last != nullptr && last->server == claim.server)) continue;
     const std::vector<bpf::PortKey> ports =
         records_.ports_of(bpf::server_key(target, false, is_own(target.address)));
     if (!ports.empty()) new_claimants_[target] = claim.server;
@@ -152,12 +152,13 @@ void HostServers::on_claim(uint16_t port, const ClaimedTarget& claim, const Clai
   }
 }
 
-// One server may have many claims with one target. So a new one shows a successor only to a flow that has
-// found that target closed.
+// The claim book ends the flows of a target's last claimant, but forgets a claim that lapsed long ago. Nor
+// can it tell apart servers that give no name, so a flow that has found its target closed ends too.
 bool HostServers::has_successor_at_target(const Hold& hold) const {
-  if (new_claimants_.empty() || !hold.is_at_closed_port()) return false;
+  if (new_claimants_.empty()) return false;
   const ServerRecord* own = records_.find(bpf::port_of(hold.flow), hold.server_number);
   if (own == nullptr || own->target.origin != Origin::kClaim) return false;
+  if (claim_on(own->port) != nullptr && !hold.is_at_closed_port()) return false;
   const auto next = new_claimants_.find(own->target.server);
   return next != new_claimants_.end() && next->second != own->claim;
 }
@@ -483,7 +484,8 @@ bool HostServers::may_be_restart(const Hold& hold, const UdpListener& listener) 
   const uint64_t server = record != nullptr ? record->claim : 0;
   const bpf::Target own = target_of(hold).value_or(bpf::Target{});
   const auto names_target = [&](const auto& other) {
-    return std::ranges::count(other.second.targets, own.server) > 0 && other.second.server != server;
+    const ClaimedTarget& next = other.second;
+    return !next.is_shared && next.server != server && std::ranges::count(next.targets, own.server) > 0;
   };
   if (claim == nullptr)
     return own.origin != Origin::kClaim || std::ranges::none_of(named_.of_claims, names_target);

@@ -51,7 +51,8 @@ def claim(lab: Lab, ports: int | str, targets: list[str], *options: str, ttl_s: 
 
 
 def is_claimed(lab: Lab, port: int) -> bool:
-    return str(port) in lab.run(HOST, PROGRAM, "claim", "list", "--config", lab.backend(0, 0)["config"])
+    listed = lab.run(HOST, PROGRAM, "claim", "list", "--json", "--config", lab.backend(0, 0)["config"])
+    return any(row["port"] == port for row in json.loads(listed))
 
 
 @contextlib.contextmanager

@@ -5,6 +5,7 @@ import itertools
 import os
 import select
 import socket
+import struct
 import threading
 
 from containers import add_container
@@ -19,13 +20,20 @@ names = (b"%08d" % number for number in itertools.count())
 class Match(threading.Thread):
     """It sends each player's name back, and notes it."""
 
-    def __init__(self, lab: Lab, box: int) -> None:
+    def __init__(self, lab: Lab, box: int, follows: "Match | None" = None) -> None:
+        """One that follows another has its container, and must be told to listen."""
         super().__init__(name=f"match-{next(names).decode()}", daemon=True)
         self.lab, self.box, self.target = lab, box, f"172.17.0.{box}:{INNER_PORT}"
         self.heard: set[bytes] = set()
         self.runs = True
-        add_container(lab, HOST, self.name, box)
-        self.sockets: list[socket.socket] = [lab.open(V4, kind, place=self.name) for kind in (UDP, TCP)]
+        self.place: str = follows.place if follows else self.name
+        if not follows:
+            add_container(lab, HOST, self.place, box)
+            self.listen()
+
+    def listen(self) -> None:
+        self.sockets: list[socket.socket] = [self.lab.open(V4, kind, place=self.place) for kind in (UDP, TCP)]
+        self.sockets[1].setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         for one in self.sockets:
             one.bind(("", INNER_PORT))
         self.sockets[1].listen()
@@ -54,11 +62,16 @@ class Match(threading.Thread):
     def kill(self) -> None:
         """With no word to its players."""
         shell(self.lab, f"ip link delete box{self.box}")
+        self.crash()
+        os.close(self.lab.namespaces.pop(self.place))
+
+    def crash(self) -> None:
+        """Its container lives on, and resets its TCP players."""
         self.runs = False
         self.join()
         for one in self.sockets:
+            one.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             one.close()
-        os.close(self.lab.namespaces.pop(self.name))
 
 
 class Player:

@@ -69,6 +69,16 @@ class Play:
         print(f"  {path}: {answers[-1]}")
         return answers[-1][0]
 
+    def insist_beside_the_dead(self, match: Match, path: str) -> int:
+        """A container that went before the agent could ask it keeps its claims, and so its target."""
+        if (status := self.insist(f"{path}&ttl_s=0")) != 409:
+            return status
+        for port, claim in self.claims.items():
+            if claim.is_live and claim.match.box == match.box and not claim.match.runs:
+                self.insist(f"/release?ports={port}&owner={claim.match.name}")
+                claim.is_live = False
+        return self.insist(f"{path}&ttl_s=0")
+
     def some_match(self) -> Match:
         return self.boxes[self.random.choice(BOXES)]
 
@@ -94,7 +104,7 @@ class Play:
         if before.is_live and not before.match.runs:  # The agent may or may not have ended its claim.
             self.insist(f"/release?ports={port}&owner={before.match.name}")
             before.is_live = False
-        status = self.insist(f"/claim?ports={port}&owner={match.name}&ttl_s=0&target={target}")
+        status = self.insist_beside_the_dead(match, f"/claim?ports={port}&owner={match.name}&target={target}")
         assert status == (409 if before.is_live and not is_renewal else 200)
         if status == 409:
             return
@@ -129,18 +139,20 @@ class Play:
             assert self.insist(f"/release?ports={port}", RIVAL) == 200
 
     def lapse(self) -> None:
+        match = self.some_match()
+        if self.claims.get(port := self.port_of(match)) == Claim(match):
+            self.let_lapse(port)
+
+    def let_lapse(self, port: int) -> None:
         def has_left_etcd() -> bool:
             listed = self.lab.run(
                 "router", PROGRAM, "claim", "list", "--json", "--config", self.lab.info["config"]
             )
             return all(row["port"] != port for row in json.loads(listed))
 
-        match = self.some_match()
-        port = self.port_of(match)
-        if self.claims.get(port) == Claim(match):
-            assert self.insist(f"/claim?ports={port}&owner={match.name}&ttl_s=1") == 200
-            wait_until(has_left_etcd, "the claim lapses")
-            self.claims[port].is_live = False
+        assert self.insist(f"/claim?ports={port}&owner={self.claims[port].match.name}&ttl_s=1") == 200
+        wait_until(has_left_etcd, "the claim lapses")
+        self.claims[port].is_live = False
 
     def release(self) -> None:
         if claim := self.claims.pop(port := self.random.choice(PORTS), None):
@@ -153,6 +165,38 @@ class Play:
         self.judge_match(old)
         self.boxes[old.box] = Match(self.lab, old.box)
         self.end_players(old, port=None)
+
+    def replace_match(self) -> None:
+        """In a container that lives on. The old one releases nothing, and its players stay quiet."""
+        old = self.some_match()
+        free = [port for port in PORTS if port not in self.claims]
+        if not free:
+            return
+        old.crash()
+        self.judge_match(old)
+        match = self.boxes[old.box] = Match(self.lab, old.box, follows=old)
+        path = f"/claim?ports={free[0]}&owner={match.name}&target={match.target}"
+        for port in [port for port, claim in self.claims.items() if claim == Claim(old)]:
+            assert self.insist(path) == 409
+            self.let_lapse(port)
+        assert self.insist_beside_the_dead(match, path) == 200
+        self.claims[free[0]] = Claim(match)
+        match.listen()
+        self.end_players(old, port=None)
+
+    def claim_in_a_drain(self) -> None:
+        def set_drained(verb: str) -> None:
+            self.lab.run("router", PROGRAM, "backend", verb, "s0/h0", "--config", self.lab.info["config"])
+            wait_until(lambda: self.lab.status(self.lab.backend(0, 0))["draining"] == (verb == "drain"), verb)
+
+        set_drained("drain")
+        for port in PORTS:
+            if (claim := self.claims.get(port)) and claim.is_live and claim.match.runs:
+                assert self.insist(f"/claim?ports={port}&owner={claim.match.name}&ttl_s=0") == 200
+            elif not claim:
+                assert json.loads(self.ask("POST", f"/claim?ports={port}&owner=new")[1])["draining"]
+        self.judge()
+        set_drained("undrain")
 
     def restart_agent(self) -> None:
         self.lab.take_agent_away(0, 0, for_ms=0)
@@ -191,6 +235,8 @@ STEPS = {
     Play.lapse: 3,
     Play.claim_without_etcd: 1,
     Play.replace_container: 1,
+    Play.replace_match: 2,
+    Play.claim_in_a_drain: 1,
     Play.restart_agent: 1,
     Play.claim_in_a_handover: 1,
 }

@@ -231,6 +231,5 @@ def test_the_next_match_at_a_target_gets_no_players_of_the_last_ones_port(
         assert answers(players) == {TOLD}
 
 
-@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/known-issues.md")
-def test_known_issue_nor_does_it_get_a_quiet_player_in_a_container(lab: Lab) -> None:
+def test_nor_does_it_get_a_quiet_player_in_a_container(lab: Lab) -> None:
     test_the_next_match_at_a_target_gets_no_players_of_the_last_ones_port(lab, "container 0 0", 7491, False)

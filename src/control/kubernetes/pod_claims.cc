@@ -13,6 +13,11 @@ namespace {
 constexpr const char* kCordonFile = "cordoned";
 constexpr Duration kBetweenReviews = 1s;
 
+std::string reason_in(const AdminResponse& refusal) {
+  if (refusal.type == "application/json") return nlohmann::json::parse(refusal.body).at("error");
+  return std::string(absl::StripAsciiWhitespace(refusal.body));
+}
+
 }  // namespace
 
 void require_fit(const Config& config) {
@@ -143,7 +148,8 @@ void PodClaims::ask(const char* path, const Name& name, const Targets& targets) 
                               {"target", fmt::to_string(fmt::join(words, ","))}}};
   const auto answer = std::make_shared<std::promise<AdminResponse>>();
   asked_[name] = answer->get_future();
-  book_.serve(*config, request, [answer](AdminResponse response) { answer->set_value(std::move(response)); });
+  const auto reply = [answer](AdminResponse response) { answer->set_value(std::move(response)); };
+  book_.serve(*config, request, reply, /*most_waiting=*/SIZE_MAX);  // Each port of a pod has one at most.
 }
 
 bool PodClaims::take_answers() {
@@ -152,8 +158,7 @@ bool PodClaims::take_answers() {
     if (future.wait_for(0s) != std::future_status::ready) continue;
     const AdminResponse answer = future.get();
     has_changed |= answer.status == 200;
-    if (answer.status != 200)
-      refusals_[pod_of_owner(name.second)] = std::string(absl::StripAsciiWhitespace(answer.body));
+    if (answer.status != 200) refusals_[pod_of_owner(name.second)] = reason_in(answer);
   }
   std::erase_if(asked_, [](const auto& one) { return !one.second.valid(); });
   return has_changed;

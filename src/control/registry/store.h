@@ -14,6 +14,11 @@ constexpr Duration kClaimPatience = 5s;
 
 constexpr size_t kMaxPortsInAClaim = 100;  // A transaction has 128 steps at most.
 
+// Ports that other unretired hosts have, each with its host's name.
+using PortRivals = std::map<ServicePort, std::string>;
+// Throws Refused.
+void require_no_rival(const PortRivals& rivals, std::span<const ServicePort> ports);
+
 class Store {
  public:
   Store(const Config& config, Duration patience, std::stop_token stop = {});
@@ -79,12 +84,19 @@ class Store {
   // All of the ports or none. Throws Refused if an unretired host has one, or the claimant is retired.
   // Returns the revision of the write.
   EtcdRevision claim_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
+  struct Grants {
+    EtcdRevision written = EtcdRevision::kNone;
+    PortRivals rivals;
+  };
+  // The same for several claims in one write, of kMaxPortsInAClaim ports in all. It leaves out those that
+  // have a rival.
+  Grants claim_each(const ClaimRecord& claimant, std::span<const std::vector<ServicePort>> claims);
   // Those that are still the host's. No claim that it has sent before takes effect afterwards.
   void release_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
   std::vector<ServicePort> claimed_by(NodeId host);
-  // These take kMaxPortsInAClaim ports at most. The second throws Refused if an unretired host has one.
+  // It takes kMaxPortsInAClaim ports at most.
   std::vector<ServicePort> claimed_by(NodeId host, std::span<const ServicePort> ports);
-  void check_unclaimed(std::span<const ServicePort> ports);
+  PortRivals find_rivals(std::span<const ServicePort> ports);
 
   // Writes what `edit` makes of the site record, along with the transaction that it returns. A site that it
   // names gets its seats. False if the record has changed since the revision `based_on`.
@@ -121,8 +133,7 @@ class Store {
   etcd::Entry replace(const etcd::Entry& entry, bool has_stopped, absl::FunctionRef<etcd::Txn(Stamp)> build,
                       bool leaves_tombstone = true);
   etcd::Txn reading_claims(std::span<const ServicePort> ports) const;
-  // Names a port that an unretired host other than `own` has. Empty if there is none.
-  std::string rival_claim(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
+  PortRivals rivals_in(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
   std::vector<etcd::Entry> read_host_entries();
   std::vector<Registration> read_hosts();
   std::vector<etcd::Entry> read_earlier_forwarders();

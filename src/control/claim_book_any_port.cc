@@ -1,0 +1,142 @@
+// The claims of any port, which the book gives out from the host's leases.
+#include <fmt/format.h>
+
+#include "control/claim_book.h"
+
+namespace ff {
+namespace {
+
+// The players of a match that has ended may try its port again, and must not reach the next match.
+constexpr Duration kPortRest = 2min;
+
+}  // namespace
+
+// A release also ends its owner's lapsed claims, whose flows have gone on. It is not done before the
+// port rests.
+bool ClaimBook::find_leased_port(ClaimRequest& request) const {
+  request.ports.clear();
+  for (const auto& [port, held] : claims_) {
+    if (held.is_leased && held.confirmed && request.is_for(held.claimant.backend) &&
+        held.claimant.owner == request.claimant.owner &&
+        (held.is_live() || (request.release && (held.has_lapsed() || !held.rests_until))))
+      request.ports.push_back(port);
+  }
+  return !request.ports.empty();
+}
+
+// All that wait share one write of the file and one change of the gate. They then go on as renewals.
+void ClaimBook::give_out_ports() {
+  has_news_ = false;
+  const std::vector<ServicePort> fresh = assign_spare_ports();
+  std::string obstacle = "this host has no spare port: " + leases_.shortage();
+  bool has_failed = false;
+  try {
+    if (!fresh.empty()) save();
+    for (const ServicePort port : fresh) claims_[port].confirmed = true;
+    if (!fresh.empty()) tell_gate();
+    for (const ServicePort port : fresh) {
+      if (is_closed(port) || is_drained(claims_[port].claimant)) end({port});
+    }
+  } catch (const std::exception& error) {
+    obstacle = error.what();
+    has_failed = true;
+    std::erase_if(claims_, [](const auto& one) { return one.second.is_leased && !one.second.confirmed; });
+  }
+  std::erase_if(portless_, [&](const Waiting& waiting) {
+    const Clock::duration waited = Clock::now() - waiting.since;
+    if (ClaimRequest request = waiting.request; find_leased_port(request)) {
+      queue_.push_back({std::move(request), waiting.reply});
+    } else if (request.release) {
+      waiting.reply(success({{"claimed", false}}));
+    } else if (is_drained(request.claimant)) {
+      waiting.reply(failure(Draining()));
+    } else if (const std::string refusal = waited > kTargetsEndShowsWithin ? rivals_of(request).refusal : "";
+               !refusal.empty()) {
+      waiting.reply(failure(Refused(refusal)));
+    } else if (has_failed || waited > kWaitForQuorum) {
+      waiting.reply({503, obstacle + '\n'});
+    } else {
+      return false;
+    }
+    return true;
+  });
+}
+
+TargetRivals ClaimBook::rivals_of(const ClaimRequest& request) const {
+  return ClaimChange(request, claims_).rivals_among(claims_);
+}
+
+std::vector<ServicePort> ClaimBook::assign_spare_ports() {
+  std::map<ServiceId, std::vector<const ClaimRequest*>> asking;
+  std::set<std::pair<uint16_t, std::string>> owners;
+  for (Waiting& waiting : portless_) {
+    ClaimRequest& request = waiting.request;
+    if (!request.release && !find_leased_port(request) && !is_drained(request.claimant) &&
+        rivals_of(request).refusal.empty() &&
+        owners.emplace(request.claimant.backend, request.claimant.owner).second)
+      asking[request.any_port_of.value()].push_back(&request);
+  }
+  std::vector<ServicePort> fresh;
+  for (const auto& [service, requests] : asking) {
+    for (auto request = requests.begin();
+         const ServicePort port : leases_.find_spare(service, requests.size(), progress_.read)) {
+      if (is_closed(port)) continue;
+      const ClaimRequest& one = **request++;
+      const TargetRivals rivals = rivals_of(one);  // One may have got its port just now.
+      if (!rivals.refusal.empty()) continue;
+      end(rivals.lapsed);
+      claims_[port] = {.claimant = one.claimant,
+                       .ttl_s = one.ttl_s,
+                       .is_at_gate = false,
+                       .targets = one.targets,
+                       .is_shared = one.is_shared,
+                       .targeted_at = Clock::now(),
+                       .is_leased = true,
+                       .server = name_server(one)};
+      claims_[port].renew();
+      fresh.push_back(port);
+    }
+  }
+  return fresh;
+}
+
+// Only the server that was given a leased port may name it.
+void ClaimBook::guard_leases(ClaimRequest& request) const {
+  const auto is_guarded = [&](ServicePort port) {
+    const auto held = claims_.find(port);
+    return leases_.has(port) &&
+           (held == claims_.end() || !held->second.confirmed || !(request.release || held->second.is_live()));
+  };
+  if (request.release) std::erase_if(request.ports, is_guarded);
+  if (const auto port = std::ranges::find_if(request.ports, is_guarded); port != request.ports.end())
+    throw Refused(fmt::format("port {} is leased to this host, for claims of any port", port->port));
+}
+
+// One that has only lapsed may still have players. So after its rest, its port goes to no other server of
+// this host.
+void ClaimBook::rest_leased_ports() {
+  const Clock::time_point now = Clock::now();
+  std::erase_if(claims_, [&](const auto& claim) {
+    return claim.second.rests_until.value_or(now) < now && !claim.second.has_intent;
+  });
+  std::vector<ServicePort> ended;
+  std::vector<ServicePort> lapsed;
+  for (auto& [port, held] : claims_) {
+    if (!held.is_leased || held.is_live() || held.rests_until) continue;
+    if (!held.has_lapsed() || !held.is_dormant) {
+      (held.has_lapsed() ? lapsed : ended).push_back(port);
+    } else if (held.ends + kPortRest < now) {
+      leases_.give_up(port);
+    }
+  }
+  if (ended.empty() && lapsed.empty()) return;
+  tell_gate();
+  save();
+  for (const ServicePort port : ended) claims_[port].rests_until = now + kPortRest;
+  for (const ServicePort port : lapsed) {
+    if (HeldClaim& held = claims_[port]; held.has_lapsed()) held.is_dormant = true, held.ends = now;
+  }
+  forget_oldest_dormant();
+}
+
+}  // namespace ff

@@ -1,0 +1,211 @@
+"""A container lives on from match to match. Its target has one claimant, unless its claims say `shared`."""
+
+import json
+import socket
+import subprocess
+import tomllib
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from echo_matches import TOLD, Match, Player, answers, ask_agent, claim, hand_over, is_claimed, matches_lab
+from harness import PROGRAM, Lab, let_nodes_look, wait_until
+from strict_host import HOST, UDP, V4, restart_agent, wait_for_hosts
+from test_services import apply, service
+from test_successors import assert_told, play
+
+Interruption = Callable[[Lab], None]
+INTERRUPTIONS: list[Interruption] = [lambda _: None, restart_agent, hand_over]
+NAMES = ["alone", "restart", "handover"]
+
+
+def use_claimed_placement(lab: Lab) -> str:
+    """Returns the service's name."""
+    name: str = tomllib.loads(Path(lab.info["config"]).read_text())["service"][0]["name"]
+    text = service(name, list(lab.vips.values()), 1).replace("[1]", '["7000-65535"]')
+    apply(lab, text + 'placement = "claimed"\n', "--force")
+    return name
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    with matches_lab(tmp_path_factory.mktemp("claimants")) as running:
+        yield running
+
+
+def target(port: int) -> list[str]:
+    return [f"172.17.0.2:{port}"]
+
+
+def listen(lab: Lab, port: int) -> socket.socket:
+    server: socket.socket = lab.open(V4, UDP, place="container 0 0")
+    server.bind(("", port))
+    return server
+
+
+def try_claim(
+    lab: Lab, port: int | str, targets: list[str], *options: str
+) -> subprocess.CompletedProcess[str]:
+    words = ["claim", port, "--json", "--config", lab.backend(0, 0)["config"], *options]
+    command = lab.command(
+        "exec", *HOST.split(), "--", PROGRAM, *words, *(f"--target={one}" for one in targets)
+    )
+    return subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+
+
+def assert_refused(lab: Lab, port: int | str, targets: list[str], *options: str) -> None:
+    said = try_claim(lab, port, targets, *options).stderr
+    assert f"target {targets[0]} belongs to another server" in said
+    assert "shared=true" in said and "HTTP 409" in said
+
+
+def let_lapse(lab: Lab, port: int, owner: str) -> None:
+    claim(lab, port, [], f"--owner={owner}", ttl_s=1)
+    wait_until(lambda: not is_claimed(lab, port), "the claim lapses")
+
+
+def crashed_match(lab: Lab, port: int) -> list[Player]:
+    """Its players stay quiet."""
+    with listen(lab, port) as server:
+        claim(lab, port, target(port), "--owner=first")
+        play(server, players := [Player(lab, UDP, port)])
+    return players
+
+
+def assert_follows(lab: Lab, port: int, old_players: list[Player]) -> None:
+    claim(lab, port + 1, target(port), "--owner=next")
+    with listen(lab, port) as following:
+        old_players[0].take_unread()
+        assert_told(old_players, following)
+        play(following, [Player(lab, UDP, port + 1)])
+
+
+@pytest.mark.parametrize(
+    ("port", "interrupt"), zip((7500, 7502, 7504), INTERRUPTIONS, strict=True), ids=NAMES
+)
+def test_the_next_match_waits_for_the_last_claim_to_lapse(
+    lab: Lab, port: int, interrupt: Interruption
+) -> None:
+    players = crashed_match(lab, port)
+    interrupt(lab)
+    assert_refused(lab, port + 1, target(port), "--owner=next")
+    assert_refused(lab, port + 1, target(port), "--owner=next", "--shared")
+    assert not is_claimed(lab, port + 1)
+    let_lapse(lab, port, "first")
+    interrupt(lab)
+    assert_follows(lab, port, players)
+    assert_refused(lab, port, target(port), "--owner=first")
+
+
+def test_a_lapsed_claims_players_miss_the_next_match_however_many_lapse_meanwhile(lab: Lab) -> None:
+    players = crashed_match(lab, 7506)
+    let_lapse(lab, 7506, "first")
+    for port in range(10_000, 11_100, 100):
+        claim(lab, f"{port}-{port + 99}", [], ttl_s=1)
+    wait_until(lambda: not is_claimed(lab, 11_099), "the others lapse")
+    claim(lab, 7507, target(7506), "--owner=next")
+    let_nodes_look()
+    assert_follows(lab, 7506, players)
+
+
+def test_a_range_and_a_move_do_not_get_round_the_rule(lab: Lab) -> None:
+    claim(lab, "7510-7512", target(7510), "--owner=first")
+    assert_refused(lab, "7513-7514", target(7512), "--owner=next")
+    claim(lab, 7513, target(7513), "--owner=next")
+    assert_refused(lab, 7513, target(7511), "--owner=next")
+    claim(lab, 7515, target(7510), "--owner=first")
+
+
+def test_one_of_many_rivals_gets_the_target(lab: Lab) -> None:
+    def is_granted(port: int) -> bool:
+        return try_claim(lab, port, target(7520), f"--owner=rival{port}").returncode == 0
+
+    with ThreadPoolExecutor(8) as pool, lab.frozen(lab.backend(0, 0)):
+        outcomes = pool.map(is_granted, range(7520, 7528))
+        let_nodes_look()
+    assert sum(outcomes) == 1
+
+
+def test_the_next_process_and_the_next_container_need_not_wait_for_a_lapse(lab: Lab) -> None:
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        words = ["claim", 7530, "--config", lab.backend(0, 0)["config"], "--while", process.pid]
+        keeper = lab.start(HOST, PROGRAM, *words, f"--target={target(7530)[0]}")
+        keeper.stdout.readline()
+        keeper.kill()
+        assert_refused(lab, 7531, target(7530), "--owner=next")
+    claim(lab, 7531, target(7530), "--owner=next")
+
+    first = Match(lab, 40)
+    first.claim(7532)
+    first.wait_until_known()
+    first.crash()
+    following = Match(lab, 40)
+    following.claim(7533)
+    assert Player(lab, UDP, 7533).ask() == following.name
+
+
+@pytest.mark.parametrize(
+    ("port", "interrupt"), zip((7540, 7544, 7548), INTERRUPTIONS, strict=True), ids=NAMES
+)
+def test_a_server_of_many_matches_keeps_its_players(lab: Lab, port: int, interrupt: Interruption) -> None:
+    """One's claim has lapsed, and the server takes a new match in the middle of its restart."""
+    with listen(lab, port) as server:
+        for match in (port, port + 1):
+            claim(lab, match, target(port), f"--owner=match{match}", "--shared")
+        play(server, players := [Player(lab, UDP, match) for match in (port, port + 1)])
+        let_lapse(lab, port, f"match{port}")
+        interrupt(lab)
+    assert answers(players) == {TOLD}
+    claim(lab, port + 2, target(port), "--owner=new", "--shared")
+    let_nodes_look()
+    assert_refused(lab, port + 3, target(port), "--owner=stranger")
+    for player in players:
+        player.take_unread()
+    with listen(lab, port) as restarted:
+        play(restarted, players)
+
+
+def test_the_claims_that_0_5_1_stored_at_one_target_go_on(lab: Lab) -> None:
+    config = Path(lab.backend(0, 0)["config"])
+    book = config.parent / str(tomllib.loads(config.read_text())["agent"]["state_dir"]) / "claims.json"
+    with listen(lab, 7560) as server:
+        for port in (7560, 7561):
+            claim(lab, port, target(7560), f"--owner=match{port}", "--shared")
+        play(server, players := [Player(lab, UDP, port) for port in (7560, 7561)])
+        with lab.frozen(lab.backend(0, 0)):
+            stored = json.loads(book.read_text())
+            del stored["checksum"]
+            stored["claims"] = [row[:13] for row in stored["claims"]]
+            book.write_text(json.dumps(stored))
+            lab.take_agent_away(0, 0, for_ms=0)
+        lab.wait_for_agent(0, 0)
+        wait_for_hosts(lab, 1)
+        let_lapse(lab, 7560, "match7560")
+        for port in (7560, 7561):
+            claim(lab, port, target(7560), f"--owner=match{port}", ttl_s=600)
+        claim(lab, 7562, target(7560), "--owner=new", "--shared")
+        assert_refused(lab, 7563, target(7560), "--owner=stranger")
+        play(server, players)
+
+
+def test_claims_of_any_port_follow_the_same_rule(lab: Lab) -> None:
+    """It changes the service, and so comes last."""
+
+    def claim_any(owner: str, inner: int, *options: str) -> int:
+        done = try_claim(lab, "any", target(inner), f"--owner={owner}", "--ttl=0", *options)
+        assert done.returncode == 0, done.stderr
+        return int(json.loads(done.stdout)["port"])
+
+    use_claimed_placement(lab)
+    with listen(lab, 7570) as server:
+        play(server, players := [Player(lab, UDP, port := claim_any("first", 7570))])
+    assert_refused(lab, "any", target(7570), "--owner=next")
+    claim(lab, port, [], "--owner=first", ttl_s=1)
+    wait_until(lambda: try_claim(lab, "any", target(7570), "--owner=next").returncode == 0, "the lapse")
+    with listen(lab, 7570) as following:
+        players[0].take_unread()
+        assert_told(players, following)
+    assert claim_any("a", 7571, "--shared") != claim_any("b", 7571, "--shared")
+    ask_agent(lab, "release", "any", "--owner=next")
+    claim_any("third", 7570)
