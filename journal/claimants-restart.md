@@ -8,6 +8,8 @@
 
 **Cost.** If the host has really died, its newcomers are refused at the verdict or at their deadline, and no longer at once.
 
-**What is left.** In the simulator, 6 of 24 newcomers still do not get in during a pause of 700 ms. All six use TCP, and the cause is not traced.
+**A second cause,** traced for 0.6.0. In the simulator, 6 of 24 newcomers still did not get in during a pause of 700 ms. The homes grant nothing for a silent host, so the first rounds to win after its return were 300 ms late. Their runners took that for a queue, held back the other rounds' resends, and let them run out. A round whose host was silent and is back now resends regardless, as one that was sent into a split does. Keeping such proposals at the homes was not built, since a dead site's would crowd out those that wait there for a new seat.
 
-**Tests.** `ASilentClaimant.*`, and `KnownIssueAbsentClaimant.*` for what is left.
+None of 24 is now lost in 38 of 40 timings of pauses up to 1 s. In the other two the newcomers would have had to wait for 750 ms or more, which leaves a SYN's round no time, and 8 were refused.
+
+**Tests.** `ASilentClaimant.*` and `AbsentClaimant.*`.

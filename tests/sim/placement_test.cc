@@ -57,21 +57,26 @@ TEST(Claims, APortGoesToItsHostAloneAndIsRefusedOnceThatIsDead) {
   for (const Client* client : late) EXPECT_EQ(client->connection().end, End::kRefused);
 }
 
-TEST(KnownIssueAbsentClaimant, AllItsNewcomersWaitForIt) {
+ptrdiff_t newcomers_lost_by_a_claimants_pause(Duration before_them, Duration after_them) {
   Stage stage(plan_with({2, 2, 2}));
   stage.connect();
   Process& host = *stage.hosts_of(1).front();
   stage.world.etcd.claim({0, kGamePort}, host.node().id);
   stage.run_for(300ms);
   host.pause();
-  stage.run_for(450ms);
+  stage.run_for(before_them);
   const std::vector<Client*> clients = stage.players.connect_newcomers(24);
-  stage.run_for(250ms);
+  stage.run_for(after_them);
   host.resume();
   stage.run_for(2s);
-  const auto failed =
-      std::ranges::count_if(clients, [](Client* one) { return !one->connection().established; });
-  expect_known_issue("did not get in", [&] { EXPECT_EQ(failed, 0) << "newcomers did not get in"; });
+  return std::ranges::count_if(clients, [](Client* one) { return !one->connection().established; });
+}
+
+TEST(AbsentClaimant, AllItsNewcomersWaitForIt) {
+  for (const Duration before : {150ms, 300ms, 450ms}) {
+    for (const Duration after : {250ms, 550ms})
+      EXPECT_EQ(newcomers_lost_by_a_claimants_pause(before, after), 0) << before / 1ms << ", " << after / 1ms;
+  }
 }
 
 // Such a claim has been confirmed. The second run has no other host that takes players.

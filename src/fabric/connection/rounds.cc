@@ -155,7 +155,7 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
   overdue_sites_.on_proposed(round.panel.voters);
   round.granted = round.denied = round.full = round.objected = {};
   round.rival = NodeId::kNone;
-  round.overrides = round.may_be_old = false;
+  round.overrides = round.may_be_old = round.host_was_silent = false;
   round.patience = patience_for(home_.seats().panel_round_trip(round.key.shard));
   name_collector(round);
   propose(round);
@@ -193,6 +193,7 @@ msg::Propose Rounds::proposal_of(const Round& round) {
 
 void Rounds::propose(Round& round) {
   home_.seats().send(round.key.shard, proposal_of(round), round.granted | ~round.panel.voters);
+  round.host_was_silent |= !node_.peers.alive(round.host);
   round.sent_blind = node_.peers.voters_in_sight(round.panel) < round.panel.majority();
   await_grants(round);
 }
@@ -326,8 +327,10 @@ bool Rounds::sees_a_quorum(const Round& round) const {
 }
 
 // When a split ends, the rounds that waited through it win as late as they would behind long queues. That
-// says nothing of a proposal that was sent into the split.
+// says nothing of a proposal that was sent into the split, or that the homes dropped while its host was
+// silent.
 bool Rounds::may_be_queued(const Round& round) const {
+  if (round.host_was_silent && node_.peers.alive(round.host)) return false;
   return node_.load.may_be_queued(lateness(round)) && !(round.sent_blind && sees_a_quorum(round));
 }
 

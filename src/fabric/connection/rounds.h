@@ -51,6 +51,7 @@ class Rounds {
     bool may_be_old = false;
     bool rival_races = false;  // The rival is a UDP flow's, and its round may still be running.
     bool sent_blind = false;   // No quorum was in sight when its last proposal left.
+    bool host_was_silent = false;
   };
 
   struct Waiting {
