@@ -411,6 +411,9 @@ Entries from before 0.5.0 use these names:
 - [A crashed match's players reached the next match at the same target](next-match-at-a-target.md) (0.5.1)
 - [A macvlan container's successor got its players](replaced-macvlan-container.md) (0.5.1)
 - [A server that claimed late lost its players at its restart](restart-after-a-late-claim.md) (0.5.1)
+- [A target has one claimant](one-claimant-for-each-target.md) (0.6.0)
+- [A drained backend takes no new claims](claims-in-a-drain.md) (0.6.0)
+- [Claims that wait are written together](claims-in-bursts.md) (0.6.0)
 
 ## The kernel path and routers
 
