@@ -88,7 +88,8 @@ class LentRoutesTest : public testing::Test {
         version);
     const auto host_at = [&](uint32_t place) { return &memory_->hosts[place]; };
     if (route == nullptr ||
-        !find_tunnel(memory_->control, *route, version, host_at, 0, now_ns, [&] { return now_ns; }, found)) {
+        !find_tunnel(
+            memory_->control, *route, version, host_at, 0, now_ns, [&] { return now_ns; }, found)) {
       return std::nullopt;
     }
     found.note_use(now_ns);
@@ -141,6 +142,21 @@ TEST_F(LentRoutesTest, AnAgentTakesWhatTheKernelTunnelsOnlyWithItsToken) {
     EXPECT_FALSE(reaches_server(forged, host_)) << at;
   }
   EXPECT_EQ(fabric_.count(Counter::kDatagramUnauthenticated), 5);
+}
+
+TEST_F(LentRoutesTest, ARestartedAgentTakesTunnelsBeforeItKnowsTheirForwarder) {
+  const Owned sent = tunnel(flow_).value();
+  std::unique_ptr<Agent>& agent = fabric_.agent(host_);
+  agent = fabric_.make_agent(host_);
+  agent->set_backends({LocalBackend{}});
+  while (agent->is_starting()) agent->tick(fabric_.now);
+  EXPECT_TRUE(reaches_server(sent, host_));
+}
+
+TEST_F(LentRoutesTest, AnAgentTakesNoTunnelOfARetiredForwarder) {
+  const Owned sent = tunnel(flow_).value();
+  fabric_.restart_forwarders({1}, /*seated=*/true);
+  EXPECT_FALSE(reaches_server(sent, host_));
 }
 
 TEST_F(LentRoutesTest, AFrozenForwardersRoutesEndWithItsLease) {

@@ -70,13 +70,16 @@ class WiredFabric final : fuzzing::Unplugged {
   void restart_forwarder_apart(uint32_t id, std::shared_ptr<const Membership> its_own);
   // A new agent takes up the table, and nothing else.
   void crash_agent(uint32_t id);
+  // Such an agent, which has yet to read etcd.
+  std::unique_ptr<Agent> make_agent(uint32_t id, HoldPreview* preview = nullptr);
   // It registers anew, with a blank table, and all nodes but one forwarder read of that. Returns its new id.
   NodeId reboot_host(uint32_t id, uint32_t unaware_forwarder);
   // It stops for good, and all nodes read that it has lapsed.
   void lapse_host(uint32_t id);
   // Replaces the node by a successor. It calls `between_slices` after each slice but the last.
   // Returns how many slices that took.
-  size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});
+  size_t hand_over(
+      uint32_t id, const std::function<void()>& between_slices = [] {});
 
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
   const Shape& shape() const { return shape_; }
@@ -113,7 +116,6 @@ class WiredFabric final : fuzzing::Unplugged {
   void run_node(uint32_t id);
   std::unique_ptr<Forwarder> make_forwarder(uint32_t id);
   Settings agent_settings() const;
-  std::unique_ptr<Agent> make_agent(uint32_t id, HoldPreview* preview = nullptr);
   void brief(Agent& agent) const;
 
   Shape shape_;

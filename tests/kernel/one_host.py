@@ -54,8 +54,6 @@ def restart_agent(lab: Lab, script: str = "") -> None:
         shell(lab, HOST, script)
     wait_until(lambda: shell(lab, HOST, f"tc filter show dev {TUN} ingress") != before, "a new agent")
     lab.wait_for_agent(1, 0)
-    # Until then it drops what a forwarder's kernel tunnels, unless it has heard that forwarder.
-    wait_until(lambda: lab.status(lab.backend(1, 0))["revision"] > 0, "it knows the other nodes")
 
 
 def add_second_card(lab: Lab) -> None:
