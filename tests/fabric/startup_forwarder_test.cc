@@ -260,6 +260,20 @@ TEST_F(StartupForwarderTest, SendsAReplyOnAndItsForwarderDoesNotSendItAgain) {
   EXPECT_THAT(fabric_.to_players, IsEmpty());
 }
 
+TEST_F(StartupForwarderTest, ItsForwarderRepeatsNoNumberThoughItTakesOverAtOnce) {
+  fabric_.restart_forwarders({1});
+  fabric_.frozen = {1};
+  startup_->on_membership(fabric_.membership(), fabric_.now);
+  const auto first = static_cast<ptrdiff_t>(fabric_.tapped.size());
+  startup_->tick(fabric_.now);
+  startup_->hand_over(fabric_.forwarder(1), fabric_.now);
+  ASSERT_GT(std::ssize(fabric_.tapped), first) << "it has not spoken";
+  fabric_.frozen = {};
+  fabric_.from_player(1, syn_);
+  fabric_.run_for(1s);
+  EXPECT_EQ(fabric_.count(Counter::kDatagramReplayed), 0);
+}
+
 std::vector<Owned> pieces_of_a_long_datagram(uint32_t id) {
   Owned room(kMaxHeaderBytes + 2000);
   std::vector<Owned> pieces;

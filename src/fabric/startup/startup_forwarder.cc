@@ -47,6 +47,8 @@ void give_up_on(Node& node, Bytes bytes) {
   node.notifier.refuse(packet.flow, packet.seq, Counter::kRefusedTimeout);
 }
 
+uint64_t numbers_of_a_millisecond() { return Transport::sequence_at(1ms) - Transport::sequence_at(0ms); }
+
 }  // namespace
 
 // The parts that need an id, and which of them takes each message and packet.
@@ -267,7 +269,7 @@ uint64_t StartupForwarder::unused_sequence() const {
 void StartupForwarder::skip_used_numbers() {
   const uint64_t used = std::exchange(speaker_->outdated_up_to, 0);
   if (!speaker_->node.transport.is_outdated_by(used)) return;
-  const uint64_t next = used + Transport::sequence_at(1ms) - Transport::sequence_at(0ms);
+  const uint64_t next = used + numbers_of_a_millisecond();
   numbers_skipped_ += next - std::min(next, unused_sequence());
   speaker_->node.transport.number_from(unused_sequence());
   speaker_->routes.ask_agents_again();
@@ -389,7 +391,8 @@ void StartupForwarder::hand_over(Forwarder& forwarder, Time now) {
   const bool has_used_own =
       speaker_->earlier_ids.contains(own) || (node.self.id == own && node.transport.has_sent());
   Forwarder::Legacy legacy{.spoke_as = has_used_own ? own : NodeId::kNone,
-                           .unused_sequence = unused_sequence(),
+                           // It may have begun with this very millisecond's numbers.
+                           .unused_sequence = unused_sequence() + numbers_of_a_millisecond(),
                            .clock = node.clocks.ballot(),
                            .counters = node.counters,
                            .routes = speaker_->routes_to_keep(),
