@@ -21,7 +21,9 @@ class Stall {
     const Endpoint& nearest = host.site == node.self.site ? host.address : host.wan_address;
     node.ports.send_datagram(nearest, question);
     // An answer at either address shows that the machine lives. A drill can answer only at this one.
-    if (nearest != host.wan_address && node.now() - asked_at_.real >= kSuspectAfter)
+    // A forwarder that lacks etcd may not know it.
+    if (nearest != host.wan_address && host.wan_address.port != 0 &&
+        node.now() - asked_at_.real >= kSuspectAfter)
       node.ports.send_datagram(host.wan_address, question);
   }
 
