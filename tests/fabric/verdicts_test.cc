@@ -41,7 +41,7 @@ class VerdictsTest : public testing::Test {
       for (const msg::Report& report : reports_[site]) reports[site].push_back(&report);
     }
     msg::View judged = judge_sites({.sites = 6}, 0, reports, reports, links_);
-    judged.exceptions = judge_nodes(judged, reports, [](NodeId) { return std::optional(kHostSite); });
+    judged.exceptions = judge_nodes(judged, 0, reports, [](NodeId) { return std::optional(kHostSite); });
     return judged;
   }
 

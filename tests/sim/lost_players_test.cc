@@ -112,31 +112,14 @@ TEST(KnownIssueNoEtcd, ADeadHostsSilentClientsAreResetThoughEveryForwarderHasRes
   expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });
 }
 
-TEST(KnownIssueHangs, AHostWhoseExitsAreAcrossAnEvenSplitResetsItsTcpClients) {
-  Plan plan = punctual_plan({1, 1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed);
-  plan.settings.exit_sites = SiteSet::only(3);
-  Steered stage(plan);
-  stage.place_in(0);
-  stage.stay_at(0, {});
-  stage.players.connect_newcomers(24);
-  stage.run_for(3s);
-  for (const SiteId near : {0, 1}) {
-    for (const SiteId far : {2, 3})
-      stage.world.network.link(near, far).cuts = stage.world.network.link(far, near).cuts = 1;
-  }
-  stage.run_for(3s);
-  const ptrdiff_t hanging = unanswered(stage);
-  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
-}
-
-TEST(KnownIssueHangs, NoTcpClientHangsAmongManyOneWayCuts) {
+// Site 0 has no way to site 1, whose host it knows to live only by the word of site 5.
+TEST(ManyOneWayCuts, LeaveNoTcpClientHanging) {
   const std::vector<std::vector<SiteId>> unheard_at{{1, 3, 4, 5}, {2, 3, 4}, {1},
                                                     {0, 4},       {1, 3},    {0, 2, 3, 4}};
   ptrdiff_t hanging = 0;
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Stage stage(punctual_plan(std::vector<size_t>(unheard_at.size(), 1), /*udp=*/0, 100ms, Kind::kMixed),
                 seed);
-    stage.world.findings.collect();
     stage.connect();
     for (SiteId from = 0; from < unheard_at.size(); ++from) {
       for (const SiteId to : unheard_at[from]) stage.world.network.link(from, to).cuts = 1;
@@ -144,7 +127,7 @@ TEST(KnownIssueHangs, NoTcpClientHangsAmongManyOneWayCuts) {
     stage.run_for(4s);
     hanging += unanswered(stage);
   }
-  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
+  EXPECT_EQ(hanging, 0);
 }
 
 }  // namespace

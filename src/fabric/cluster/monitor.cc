@@ -247,6 +247,7 @@ bool Monitor::renew_view(const ReportsBySite& all, const ReportsBySite& heard) {
 
 bool Monitor::renew_exceptions(const ReportsBySite& heard) {
   Grounds grounds{.lists = {{node_.self.id, followed_, to_monitors_.version()}},
+                  .out_of_reach = sites_out_of_reach(view_, node_.self.site, heard),
                   .peers = node_.peers.count()};
   for (const auto& [id, colleague] : colleagues_) {
     if (colleague.is_heard(node_.clocks))
@@ -260,7 +261,7 @@ bool Monitor::renew_exceptions(const ReportsBySite& heard) {
     const Peer* peer = node_.peers.find(id);
     return peer != nullptr ? std::optional(peer->info.site) : std::nullopt;
   };
-  if (!to_forwarders_.set(judge_nodes(view_, heard, site_of))) return false;
+  if (!to_forwarders_.set(judge_nodes(view_, node_.self.site, heard, site_of))) return false;
   Exceptions of_forwarders = to_forwarders_.list();
   std::erase_if(of_forwarders, [&](const msg::Exception& exception) {
     const Peer* peer = node_.peers.find(exception.node);

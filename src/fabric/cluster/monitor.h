@@ -40,6 +40,7 @@ class Monitor {
   struct Grounds {
     std::vector<std::tuple<NodeId, Revision, uint64_t>> lists;
     SiteSet dead_sites;
+    SiteSet out_of_reach;
     size_t peers = 0;
 
     bool operator==(const Grounds&) const = default;

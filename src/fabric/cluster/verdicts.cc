@@ -172,7 +172,7 @@ class Tally {
     }
     if (!node) return std::nullopt;
     msg::Exception best{.node = *node, .contact = Contact::kUnheard};
-    passed_over_by_ = {};
+    passed_over_by_ = heard_by_ = {};
     site_ = site_of_(*node);
     const bool has_monitors = site_ && !reports_[*site_].empty();
     bool is_retired = false;
@@ -183,6 +183,7 @@ class Tally {
       }
       const msg::Exception& said = list.rest.front();
       list.rest = list.rest.subspan(1);
+      if (said.contact == Contact::kDirect) heard_by_.add(list.site);
       // Only the host's own site is believed, since that is final and another may follow a restored etcd.
       is_retired |= said.retired && (!site_ || list.site == *site_);
       // Another site that only believes a host to hear must not overrule the host's own.
@@ -201,6 +202,7 @@ class Tally {
   std::optional<SiteId> site() const { return site_; }
   // A monitor of its own site hears it, and so has left it off its list.
   bool passed_over() const { return site_ && passed_over_by_.has(*site_); }
+  bool is_heard_by(SiteId site) const { return heard_by_.has(site); }
 
  private:
   struct List {
@@ -214,6 +216,7 @@ class Tally {
   std::vector<List> lists_;
   std::optional<SiteId> site_;
   SiteSet passed_over_by_;
+  SiteSet heard_by_;
 };
 
 }  // namespace
@@ -249,7 +252,15 @@ msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite
   return view;
 }
 
-std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard, SiteOf site_of) {
+SiteSet sites_out_of_reach(const msg::View& view, SiteId self, const ReportsBySite& heard) {
+  return SiteSet::first(view.sites.size()).where([&](SiteId site) {
+    return heard[site].empty() && view.sites[site].next_hop == site && !view.sites[self].reaches.has(site);
+  });
+}
+
+std::vector<msg::Exception> judge_nodes(const msg::View& view, SiteId self, const ReportsBySite& heard,
+                                        SiteOf site_of) {
+  const SiteSet out_of_reach = sites_out_of_reach(view, self, heard);
   std::vector<msg::Exception> exceptions;
   Tally tally(heard, site_of);
   while (const std::optional<msg::Exception> exception = tally.next()) {
@@ -260,7 +271,10 @@ std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySi
         view.sites[*site].contact != Contact::kDead) {
       continue;
     }
-    exceptions.push_back(*exception);
+    msg::Exception& listed = exceptions.emplace_back(*exception);
+    // Another site's word keeps the host from its verdict, but carries no packet of ours to it.
+    if (site && out_of_reach.has(*site) && listed.contact == Contact::kDirect && !tally.is_heard_by(self))
+      listed.contact = Contact::kSuspect;
   }
   return exceptions;
 }

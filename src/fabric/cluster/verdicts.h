@@ -29,8 +29,11 @@ Contact contact_between(const ReportsBySite& reports, SiteId listener, SiteId si
 // finding a way to them.
 msg::View judge_sites(const Settings& settings, SiteId self, const ReportsBySite& all,
                       const ReportsBySite& heard, const Links& links);
+// The silent sites to which no way is known from `self`.
+SiteSet sites_out_of_reach(const msg::View& view, SiteId self, const ReportsBySite& heard);
 // The exceptions that go with that view, in the order of their nodes. `site_of` gives nothing for a node that
 // is unknown.
-std::vector<msg::Exception> judge_nodes(const msg::View& view, const ReportsBySite& heard, SiteOf site_of);
+std::vector<msg::Exception> judge_nodes(const msg::View& view, SiteId self, const ReportsBySite& heard,
+                                        SiteOf site_of);
 
 }  // namespace ff
