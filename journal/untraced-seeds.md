@@ -1,10 +1,14 @@
-# Ten of 20,000 seeds break a promise with no known issue to blame
+# Ten of 20,000 seeds broke a promise with no known issue to blame
 
-Seeds 94000001 to 94020000 ran at d7c37c6e. None gave a second server. These ten are not traced, have no test, and also fail at 406a12ec. Repeat one with `flowfabric simulate --seed SEED --kind KIND --runs 1`.
+Seeds 94000001 to 94020000 ran at d7c37c6e. None gave a second server. These ten are now traced, as are the finds of 3,000 more seeds of 0.5.1, from 101000001.
 
-| Breach | Seeds and kinds |
-|---|---|
-| A wrong reset | 94006105, 94016382 and 94019106 (`race`), 94017894 (`overlap`) |
-| A refusal in the calm | 94001301 (`one-fault`), 94002172 (`race`), 94003650 (`overlap`) |
-| A reset about 3 s after a host lost its exits | 94007536 and 94010236 (`site-loss`) |
-| A node sent to an empty address | 94001679 (`long`) |
+| Seeds | Breach | Cause | State |
+|---|---|---|---|
+| 94006105, 94016382, 94017894 | A wrong reset | The host had no exit. | [Fixed](any-exit.md). |
+| 94007536, 94010236, 101000259 | A late reset | The same. | Their players go on. |
+| 94019106 | A wrong reset | The host's site had no forwarder and no news from etcd, so the host dropped the datagrams of a new site. The path was out for 4.7 s. | The reset is right. The judge knows that ground, until etcd or an older site's forwarder could have told the host. |
+| 94001301, 101000498 | A refusal in the calm | A forwarder took over from its startup forwarder within a millisecond, and repeated its sequence numbers. Each peer dropped one message as a replay, here a `Place`. The first guess had been the arbiter. | Fixed. A `Place` that the network loses is still not resent if the ingress runs the round itself. |
+| 94001679 | A datagram to an empty address | A startup forwarder asked a host's kernel at an address that it did not know. | Fixed. |
+| 94002172 | A refusal in the calm | Floods had filled a host's room for unconfirmed connections. | The known issue of small tables after a flood. |
+| 94003650 | A refusal in the calm | Two sites of one panel lost their seats, and the rebuild waited for a dead host. | The known issue of two sites of a panel. |
+| 101000363 | A reset after 2.55 s | A connection opened as a split began, and its client paused twice for about 500 ms. | It looks like the known issue of quiet clients in a split, which the judge did not recognise. |

@@ -17,7 +17,5 @@ inline constexpr std::string_view kSecondTryInALag =
 
 inline constexpr std::string_view kVotesLost =
     "KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines";
-constexpr std::string_view kAdmittedWithoutExit =
-    "KnownIssueHangs.AHostWhoseExitsAreAcrossAnEvenSplitResetsItsTcpClients";
 
 }  // namespace ff::lab::known_issue

@@ -56,14 +56,9 @@ void check_answer(const World& world, const Connection& connection, const Incide
   if (answered - owed <= kMostAnswerTime) return;
   const bool is_known = is_udp && resends_into_a_lag(connection, incident) &&
                         answered - connection.first_sent <= kMostAnswerTime + kLookup;
-  std::string_view known = is_known ? known_issue::kSecondTryInALag : "";
-  if (connection.server != nullptr &&
-      world.outages.time_without_exit(connection.server->host, {owed, answered}) >=
-          answered - owed - kMostAnswerTime)
-    known = known_issue::kAdmittedWithoutExit;
   throw Violation(Breach::kLateAnswer,
                   fmt::format("{} had no answer for {} ms", connection.name(), (answered - owed) / 1ms),
-                  known);
+                  is_known ? known_issue::kSecondTryInALag : "");
 }
 
 }  // namespace ff::lab::sim

@@ -49,16 +49,6 @@ void check_reset_in_time(const Connection& connection, const Incident& incident,
   }
 }
 
-// The last of its host's exit sites has died.
-void check_reset_without_exit(const World& world, const Connection& connection) {
-  if (!connection.established || connection.server == nullptr || lost_its_server(connection)) return;
-  const Span life{*connection.established, connection.ended.value_or(world.now())};
-  const Duration wait = world.outages.time_without_exit(connection.server->host, life);
-  if (wait > kResetDeadline)
-    throw Violation(Breach::kLateReset,
-                    fmt::format("{} outlived its exits by {} ms", connection.name(), wait / 1ms));
-}
-
 // A stall can swallow one more SYN than a loss can, whatever the fabric does.
 Time answer_owed_from(const Connection& connection, const Incident& incident) {
   if (stranded_for(connection, incident) > Duration{}) {
@@ -113,7 +103,6 @@ void check_timing(World& world, const Incident& incident, Time until) {
     }
     world.findings.check([&] { check_delay(world, connection, incident); });
     world.findings.check([&] { check_reset_in_time(connection, incident, world.now()); });
-    world.findings.check([&] { check_reset_without_exit(world, connection); });
   }
 }
 

@@ -44,10 +44,10 @@ void Fleet::sample_outages() {
   }
   host_states_.clear();
   const Plan& plan = world_.plan;
-  const SiteSet exit_sites = (plan.host_settings ? *plan.host_settings : plan.settings).exit_sites;
+  const bool has_exits = !(plan.host_settings ? *plan.host_settings : plan.settings).exit_sites.empty();
   for (const Host& host : hosts)
-    host_states_.push_back(
-        {host.node().site, host.running() && !host.unplugged(), host.kernel_answers(), exit_sites});
+    host_states_.push_back({host.node().site, host.running() && !host.unplugged(), host.kernel_answers(),
+                            has_exits, host.sites_read()});
   const auto works = [](const Process& process) { return process.running() && !process.unplugged(); };
   if (!std::ranges::all_of(forwarders, works)) world_.outages.note_other_fault();
   world_.outages.note_roll(world_.etcd.latest().site_record);

@@ -77,6 +77,7 @@ void Host::boot() {
 void Host::start_agent() {
   const MutableBytes table(table_.front().bytes.data(), table_bytes(settings()));
   AgentPorts& ports = *this;
+  sites_read_ = kMaxSites;
   agent_ = std::make_unique<Agent>(new_settings(), node_, table, ports, local_now());
 }
 
@@ -117,6 +118,7 @@ void Host::on_datagram(Bytes datagram) {
 
 void Host::on_membership(const Snapshot& snapshot) {
   agent_->on_membership(snapshot, local_now());
+  sites_read_ = snapshot->sites.size();
   const std::vector<HostRecord>& hosts = *snapshot->sites[node_.site].hosts;
   const auto record = std::ranges::find(hosts, node_, &HostRecord::node);
   if (record != hosts.end()) tell_backends(record->backends);
@@ -145,8 +147,20 @@ Time Host::tick() {
 }
 
 void Host::send_to_player(const IpAddress& /*player*/, Bytes packet) {
+  if (!has_route_to_players_) return;
   // A host that has exits is behind a source check.
-  if (settings().exit_sites.empty()) world_.send_to_player(node_.site, packet);
+  if (settings().exit_sites.empty() ||
+      parse_packet(packet, Direction::kToClient).flow.service == node_.address)
+    world_.send_to_player(node_.site, packet);
+}
+
+ReplyRoute Host::reply_route(const Flow& /*flow*/) {
+  return has_route_to_players_ ? ReplyRoute::kFound : ReplyRoute::kNone;
+}
+
+void Host::set_route_to_players(bool has_route) {
+  has_route_to_players_ = has_route;
+  feed([=, this] { agent_->set_fault(has_route ? "" : "it has no route to players"); });
 }
 
 void Host::send_to_server(uint16_t backend, Bytes packet) {

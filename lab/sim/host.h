@@ -18,6 +18,7 @@ class Host final : public Process, private AgentPorts {
   void set_backend(size_t backend, uint32_t weight, bool draining);
   const std::vector<BackendRecord>& backends() const { return backends_; }
   void hurry_servers();
+  void set_route_to_players(bool has_route);
   void receive_from_server(Buffer packet);
   // A successor takes over from the agent, in no time.
   void hand_over();
@@ -27,6 +28,8 @@ class Host final : public Process, private AgentPorts {
 
   // An agent has left its programs in the kernel since the machine booted, and that kernel runs.
   bool kernel_answers() const { return echoed_ != NodeId::kNone && !frozen() && !unplugged(); }
+  // How many sites its agent has read of in etcd. Until it has read any, it listens to all.
+  size_t sites_read() const { return sites_read_; }
   // Null while no process runs.
   const Agent* agent() const { return agent_.get(); }
 
@@ -52,6 +55,7 @@ class Host final : public Process, private AgentPorts {
   bool reserve_table(Bytes /*part*/) override { return true; }
   const HoldMemory* kernel_holds() override { return nullptr; }
   bool loses_packets_unseen() override { return is_in_a_drill(); }
+  ReplyRoute reply_route(const Flow& flow) override;
   bool routes_by_player() override { return false; }
   std::vector<Flow> take_unreached_flows() override { return {}; }
   bool take_no_socket(const Flow& /*flow*/) override { return false; }
@@ -69,6 +73,8 @@ class Host final : public Process, private AgentPorts {
   std::vector<CacheLine> table_copy_;
   bool is_rolled_back_ = false;
   bool new_table_ = false;
+  bool has_route_to_players_ = true;
+  size_t sites_read_ = kMaxSites;
   NodeId echoed_ = NodeId::kNone;
   Time lease_after_{};
   std::unique_ptr<Agent> agent_;

@@ -21,10 +21,21 @@ void Nemesis::start() {
       return aim({}, &Faults::degrade_path, world_.random(Chance::kFaults).between(300ms, 7s));
     return world_.plan.has_one_fault() ? plan_one_fault() : plan_overlap();
   }
+  if (world_.plan.settings.tests_replies) check_sources();
   if (world_.plan.kind != Kind::kMixed && world_.plan.kind != Kind::kStorm) keep_hashes_apart();
   if (world_.plan.kind == Kind::kAmbush) return plan_ambush();
   choose_repertoire();
   plan_burst();
+}
+
+// An operator leaves a site out of `exit_sites` because of such a check.
+void Nemesis::check_sources() {
+  const SiteSet checked = SiteSet::first(world_.plan.sites.size()).where([&](SiteId site) {
+    return !world_.plan.settings.exit_sites.has(site) && world_.random(Chance::kFaults).chance(0.5);
+  });
+  world_.timeline.trace("FAULT the sites {:b} have a source check", checked.bits());
+  world_.network.check_sources_at(checked);
+  world_.timeline.after(world_.plan.fault_phase, [this] { world_.network.check_sources_at({}); });
 }
 
 // The promises hold whatever membership does meanwhile, so a timed run has that in the background.

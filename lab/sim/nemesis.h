@@ -34,6 +34,7 @@ class Nemesis {
 
   void plan_incident();
   void plan_cut();
+  void check_sources();
   void note_sides(Duration after, Duration duration);
   void gather_crowd();
   void plan_one_fault();

@@ -6,6 +6,7 @@
 #include "lab/sim/eavesdrop.h"
 #include "wire/datagram.h"
 #include "wire/kernel_echo.h"
+#include "wire/reply_probe.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -75,6 +76,21 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   } else {
     cross(sender, found->second, datagram);
   }
+}
+
+bool Network::carry_if_probe(SiteId from, const Packet& packet) {
+  const auto witness = addresses_.find(packet.flow.client);
+  if (witness == addresses_.end() || !ReplyProbe::read(packet.payload)) return false;
+  const Address& to = witness->second;
+  const bool is_from_anycast = !addresses_.contains(packet.flow.service);
+  if ((is_from_anycast && checks_sources_at(from)) || link(from, to.site).cuts > 0) return true;
+  Buffer probe = copy_of(packet.payload);
+  ReplyProbe::note_sender(probe, packet.flow.service.address);
+  timeline_.after(plan_.delay(from, to.site),
+                  [this, source = packet.flow.service, to, bytes = std::move(probe)]() mutable {
+                    receivers_[to.receiver](source, std::move(bytes));
+                  });
+  return true;
 }
 
 void Network::cross(const NodeInfo& sender, const Address& to, Bytes datagram) {

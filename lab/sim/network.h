@@ -6,6 +6,7 @@
 #include "lab/sim/history.h"
 #include "lab/sim/plan.h"
 #include "lab/sim/timeline.h"
+#include "packet/parse.h"
 
 namespace ff::lab::sim {
 
@@ -33,6 +34,13 @@ class Network {
   void break_path(const NodeInfo& from, const NodeInfo& to, Duration duration, size_t largest = 0);
   // Likewise, but each is lost only with this chance.
   void degrade_path(const NodeInfo& from, const NodeInfo& to, Duration duration, double loss);
+
+  // Takes a host's probe to its witness, and returns whether the packet was one.
+  bool carry_if_probe(SiteId from, const Packet& packet);
+  // The forwarders of these sites are behind a source check, which drops the replies and the probes that they
+  // send for hosts. Their own notices pass, so that they can still take players.
+  void check_sources_at(SiteSet sites) { source_checks_ = sites; }
+  bool checks_sources_at(SiteId site) const { return source_checks_.has(site); }
 
   Link& link(SiteId from, SiteId to) { return links_[from][to]; }
   Duration lag(SiteId from, SiteId to, Channel channel) const {
@@ -78,6 +86,7 @@ class Network {
   Timeline& timeline_;
   const Plan& plan_;
   Weather weather_;
+  SiteSet source_checks_;
   size_t datagrams_sent_ = 0;
   Time packet_lost_at_{};
   std::vector<BrokenPath> broken_paths_;

@@ -40,7 +40,8 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
     follow_exits(host, staffed, reach);
     bool out = !staffed[host.site];
     for (SiteId from = 0; from < staffed.size(); ++from) {
-      if (host.running && has_way(from, host.site, staffed)) continue;
+      if (!is_stranger(from, host, staffed, reach) && host.running && has_way(from, host.site, staffed))
+        continue;
       extend(reach.without_path[from]);
 
       out |= staffed[from];
@@ -50,14 +51,25 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
   }
 }
 
+// A host hears no site that it does not know. It learns of a new one from etcd, or from a forwarder of an
+// older one, so the path is out only until either could have told it.
+bool Outages::is_stranger(SiteId site, const HostState& host, const std::vector<bool>& staffed,
+                          Reach& reach) const {
+  if (site < host.sites_read || !staffed[site]) return false;
+  for (SiteId known = 0; known < host.sites_read; ++known) {
+    if (staffed[known] && has_way(known, host.site, staffed)) reach.told_of.add(site);
+  }
+  return !reach.told_of.has(site);
+}
+
 void Outages::follow_exits(const HostState& host, const std::vector<bool>& staffed, Reach& reach) const {
-  if (host.exit_sites.empty()) return;
+  if (!host.has_exits) return;
   const Time now = timeline_.now();
   bool has_exit = false;
   for (SiteId site = 0; site < staffed.size(); ++site) {
     const Duration lag = network_.lag(host.site, site, Channel::kTunnel);
     if (lag > std::exchange(reach.lags[site], lag)) reach.replies_held_up[site] = {now, now + lag};
-    has_exit |= host.exit_sites.has(site) && staffed[site] && has_way(site, host.site, staffed) &&
+    has_exit |= !network_.checks_sources_at(site) && staffed[site] && has_way(site, host.site, staffed) &&
                 (lag == Duration{} || now >= reach.replies_held_up[site].to);
   }
   if (!has_exit) extend(reach.without_exit);

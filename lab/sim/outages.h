@@ -19,7 +19,8 @@ class Outages {
     SiteId site = 0;
     bool running = false;
     bool kernel_answers = false;
-    SiteSet exit_sites{};  // Empty if its replies go straight to the players.
+    bool has_exits = false;  // Otherwise its replies go straight to the players.
+    size_t sites_read = kMaxSites;
   };
 
   Outages(const Timeline& timeline, const Network& network) : timeline_(timeline), network_(network) {}
@@ -32,7 +33,7 @@ class Outages {
   std::vector<SiteSet> rolls() const;
   // For each site, when it could reach the host's agent neither directly nor through a third site.
   const std::vector<Spans>& without_path(size_t host) const { return hosts_.at(host).without_path; }
-  // When it had exit sites, and no such way to any that was staffed.
+  // When it needed an exit, and had no such way to a staffed site that had no source check.
   const Spans& without_exit(size_t host) const { return hosts_.at(host).without_exit; }
   // For how much of `span` that was so.
   Duration time_without_exit(size_t host, Span span) const;
@@ -60,6 +61,7 @@ class Outages {
  private:
   struct Reach {
     std::vector<Spans> without_path;
+    SiteSet told_of;
     Spans without_exit;
     std::array<Span, kMaxSites> replies_held_up{};  // On the way to each site, since its lag last rose.
     std::array<Duration, kMaxSites> lags{};
@@ -71,6 +73,7 @@ class Outages {
 
   void follow_stall(const HostState& host, Reach& reach) const;
   void follow_exits(const HostState& host, const std::vector<bool>& staffed, Reach& reach) const;
+  bool is_stranger(SiteId site, const HostState& host, const std::vector<bool>& staffed, Reach& reach) const;
   bool has_way(SiteId from, SiteId to, const std::vector<bool>& staffed) const;
   void extend(Spans& spans) const;
   Duration recent(const Spans& spans, Duration window) const;

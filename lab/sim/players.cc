@@ -165,6 +165,8 @@ void Players::carry(const Connection& connection, Bytes packet, SiteId site, Dur
 void Players::send_back(SiteId from, Bytes packet) {
   world_.timeline.absorb(packet);
   const Packet parsed = parse_packet(packet, Direction::kToClient);
+  if (world_.network.carry_if_probe(from, parsed)) return;
+  if (world_.network.checks_sources_at(from) && !world_.history.made_by_fabric(packet)) return;
   if (world_.timeline.tracing())
     world_.timeline.trace("s{} sends {}", from, describe(parsed, world_.history));
   world_.safety.check_packet(parsed);

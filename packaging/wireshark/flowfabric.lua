@@ -71,7 +71,7 @@ local MESSAGES = {
   { "Changes", "of listing:Listing after exceptions:Exception* cleared:number*" },
   { "ChangesRead", "of last" },
   { "Kept", "id host" },
-  { "NoWayBack", "flow:flow seq" },
+  { "NoWayBack", "flow:flow seq sent:ballot" },
   { "GetRoster", "offset" },
   { "Roster", "revision offset last part:bytes census:Census" },
   { "Enrol", "nonce" },

@@ -22,7 +22,6 @@ from harness import (
 from one_host import (
     HOST,
     add_setting,
-    assert_refused,
     both_ends,
     exchange,
     fault,
@@ -186,15 +185,29 @@ def test_replies_go_sealed_while_the_network_drops_tunnels(lab: Lab) -> None:
         wait_for_kernels(lab, lambda: play(sockets), replies=40)
 
 
-def test_a_host_whose_exits_are_behind_the_check_too_refuses_its_players(tmp_path: Path) -> None:
+def test_a_host_whose_exits_are_behind_the_check_too_finds_one_that_is_not(tmp_path: Path) -> None:
     with one_host_lab(tmp_path) as lab:
         site = tomllib.loads(Path(lab.backend(1, 0)["config"]).read_text())["node"]["site"]
         add_setting(lab, f'replies = "forwarder"\nexit_sites = ["{site}"]')
         restart_agent(lab)
-        with at_switch(lab, [HOST, "forwarder 1 0"], no_anycast_source(lab)):
-            wait_until(lambda: "servers.exit_sites" in fault(lab), "the host has a fault")
-            assert_refused(lab)
-        wait_until(lambda: fault(lab) == "", "the fault ends")
+        with (
+            players(lab) as sockets,
+            at_switch(lab, [HOST, "forwarder 1 0", "forwarder 2 0"], no_anycast_source(lab)),
+        ):
+            wait_until(lambda: all(map(answers, sockets)), "the players are answered")
+            assert fault(lab) == ""
+
+
+def test_players_go_on_when_the_last_exit_dies_beside_a_forwarder_with_a_source_check(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path) as lab:
+        site = tomllib.loads(Path(lab.backend(1, 0)["config"]).read_text())["node"]["site"]
+        add_setting(lab, f'replies = "forwarder"\nexit_sites = ["{site}"]')
+        with at_switch(lab, [HOST, "forwarder 2 0"], no_anycast_source(lab)):
+            restart_agent(lab)
+            with players(lab) as sockets:
+                lab.do("forwarder_crash", site=1, forwarder=0)
+                wait_until(lambda: all(map(answers, sockets)), "another site's forwarder serves")
+                wait_for_kernels(lab, lambda: play(sockets), replies=40)
 
 
 def test_players_go_on_when_the_exit_dies_and_return_to_its_successor(lab: Lab) -> None:

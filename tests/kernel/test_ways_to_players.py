@@ -30,6 +30,7 @@ from source_checks import at_switch, no_anycast_source
 from test_services import apply, service
 
 OWN_PORT = 7521
+EVERY_SOURCE = "ip saddr != 198.18.0.0/16 drop"
 
 
 @pytest.fixture
@@ -232,25 +233,35 @@ def test_the_players_of_a_filtered_address_go_to_another_host(lab: Lab) -> None:
                 player.connect((new, ECHO_PORT))
 
 
-def test_a_check_of_every_source_closes_many_services_soon(tmp_path: Path) -> None:
-    """It is at the host's four exits. One service has no address that a probe can try."""
+def add_many_services(lab: Lab) -> None:
+    """One has no address that a probe can try."""
+    config = Path(lab.backend(1, 0)["config"])
+    others = {f"g{number}": f"192.0.2.{100 + number}" for number in range(7)} | {"six": "2001:db8:77::1"}
+    services = [service(name, [address], ECHO_PORT) for name, address in others.items()]
+    apply(lab, service("game", list(lab.vips.values()), ECHO_PORT) + "".join(services))
+    for name in others:
+        lab.run(HOST, PROGRAM, "backend", "add", name, "--service", name, "--config", config)
+
+
+def test_a_check_of_every_source_closes_many_services_soon(lab: Lab) -> None:
+    add_many_services(lab)
+    with at_switch(lab, [HOST], EVERY_SOURCE):
+        wait_until(lambda: lab.forwarder_statuses(0)[0]["hosts_accepting"] == 0, "it closes", patience_s=6)
+
+
+def test_a_host_of_many_services_soon_leaves_four_exits_that_check_every_source(tmp_path: Path) -> None:
     topology = SMALLEST_TOPOLOGY.replace("forwarders_per_site = 1", "forwarders_per_site = 4")
     with one_host_lab(tmp_path, topology) as lab:
-        config = Path(lab.backend(1, 0)["config"])
-        site = tomllib.loads(config.read_text())["node"]["site"]
+        site = tomllib.loads(Path(lab.backend(1, 0)["config"]).read_text())["node"]["site"]
         add_setting(lab, f'replies = "forwarder"\nexit_sites = ["{site}"]')
         restart_agent(lab)
-        others = {f"g{number}": f"192.0.2.{100 + number}" for number in range(7)} | {"six": "2001:db8:77::1"}
-        services = [service(name, [address], ECHO_PORT) for name, address in others.items()]
-        apply(lab, service("game", list(lab.vips.values()), ECHO_PORT) + "".join(services))
-        for name in others:
-            lab.run(HOST, PROGRAM, "backend", "add", name, "--service", name, "--config", config)
-        with at_switch(
-            lab, [f"forwarder 1 {number}" for number in range(4)], "ip saddr != 198.18.0.0/16 drop"
-        ):
-            wait_until(
-                lambda: lab.forwarder_statuses(0)[0]["hosts_accepting"] == 0, "it closes", patience_s=6
-            )
+        add_many_services(lab)
+        with at_switch(lab, [f"forwarder 1 {number}" for number in range(4)], EVERY_SOURCE):
+            rest(6)
+            assert fault(lab) == ""
+            for number in range(100, 116):
+                with player_at(lab, f"203.0.113.{number}") as player:
+                    exchange(player)
 
 
 def test_all_are_served_if_one_of_two_exits_is_behind_a_source_check(tmp_path: Path) -> None:

@@ -24,7 +24,10 @@ struct Clouded : Steered {
 
   Clouded(uint64_t seed, SiteSet exit_sites, Duration one_way = 20ms)
       : Clouded(plan_for(exit_sites, one_way, seed % 2 == 0), seed) {}
-  Clouded(Plan plan, uint64_t seed) : Steered(std::move(plan), seed) {
+  Clouded(Plan plan, uint64_t seed, SiteSet source_checks = {}) : Steered(std::move(plan), seed) {
+    world.network.check_sources_at(source_checks);
+    // What the host has found out before the checks began no longer holds.
+    if (!source_checks.empty()) restart(*hosts_of(1).front());
     place_in(1);
     stay_at(0, {});
     connect();
@@ -121,25 +124,135 @@ TEST_P(AnExit, ThatIsTheLastMayPauseForASecond) {
   stage.expect_all_go_on();
 }
 
-TEST_P(AnExit, ThatWasTheLastLeavesNobodyWaiting) {
+TEST_P(AnExit, ThatWasTheLastIsReplacedByAnotherSitesForwarder) {
   Clouded stage(GetParam(), SiteSet::only(2));
-  stage.world.findings.collect();  // The judge knows only of direct replies.
   stage.darken(2);
-  const std::vector<Client*> newcomers = stage.players.connect_newcomers(24);
-  stage.run_for(kAnswerDue);
-  for (const Connection& connection : stage.world.history.connections())
-    EXPECT_TRUE(connection.ended) << connection.name();
-  EXPECT_EQ(stage.newcomers_refused(), 48);
+  stage.expect_all_in_time();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
 }
 
-TEST_P(AnExit, ThatWasTheLastAndItsHostsMonitorLeavesNobodyWaiting) {
+TEST_P(AnExit, ThatWasTheLastAndItsHostsMonitorIsReplacedToo) {
   Clouded stage(GetParam(), SiteSet::only(1));
-  stage.world.findings.collect();
   for (Process* forwarder : stage.fleet.forwarders_of(1)) forwarder->power_off();
-  stage.run_for(kAnswerDue);
-  for (const Connection& connection : stage.world.history.connections())
-    EXPECT_TRUE(connection.ended) << connection.name();
-  EXPECT_EQ(stage.newcomers_refused(), 48);
+  stage.expect_all_in_time();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+TEST_P(AnExit, ThatIsAcrossAnEvenSplitIsReplacedOnTheHostsSide) {
+  Clouded stage(GetParam(), SiteSet::only(3));
+  stage.set_split(2, true);
+  stage.run_for(3s);
+  EXPECT_EQ(unanswered(stage), 0);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// The host's monitors fail first, so its last view has the forwarder that stands by for alive.
+TEST_P(AnExit, IsFoundThoughTheHostsViewIsOld) {
+  for (const size_t dead : {0, 1}) {
+    Clouded stage(GetParam(), SiteSet::all());
+    stage.world.plan.convergence = 100ms;
+    for (Process* forwarder : stage.fleet.forwarders_of(1)) forwarder->power_off();
+    stage.run_for(300ms);
+    for (const SiteId site : {0, 2, 3}) stage.forwarder(site, dead).power_off();
+    stage.run_for(3s);
+    EXPECT_EQ(stage.reset(), 0);
+    EXPECT_EQ(unanswered(stage), 0);
+  }
+}
+
+TEST_P(AnExit, ThatIsTheLastAndPausesForLongEndsNoYoungFlow) {
+  Clouded stage(GetParam(), SiteSet::only(3));
+  for (Process* forwarder : stage.fleet.forwarders_of(3)) forwarder->freeze();
+  const std::vector<Client*> newcomers = stage.players.connect_newcomers(48);
+  stage.run_for(2s);
+  for (Process* forwarder : stage.fleet.forwarders_of(3)) forwarder->thaw();
+  stage.run_for(2s);
+  EXPECT_EQ(Stage::refused_of(newcomers), 0);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+// Site 2 has the host's exits, and of the other sites' forwarders only those of site 3 can send its replies.
+struct AmongSourceChecks : Clouded {
+  static Plan plan(uint64_t seed) {
+    Plan plan = plan_for(SiteSet::only(2), 20ms, seed % 2 == 0);
+    plan.settings.tests_replies = true;
+    plan.sites[1].delay_to[3] = plan.sites[3].delay_to[1] = 30ms;
+    return plan;
+  }
+  static SiteSet checked() { return SiteSet::first(2); }
+
+  explicit AmongSourceChecks(uint64_t seed) : Clouded(plan(seed), seed, checked()) {}
+};
+
+using ALastResort = Seeded;
+INSTANTIATE_TEST_SUITE_P(Seeds, ALastResort, ten_seeds());
+
+TEST_P(ALastResort, BehindASourceCheckIsPassedOver) {
+  AmongSourceChecks stage(GetParam());
+  stage.darken(2);
+  stage.expect_all_in_time();
+}
+
+// No two sites are left whose probes could prove a check.
+TEST_P(ALastResort, ThatWorksIsKeptThroughAHandoverAndFoundAfterARestart) {
+  AmongSourceChecks stage(GetParam());
+  stage.darken(2);
+  stage.run_for(15s);
+  auto& host = static_cast<Host&>(*stage.hosts_of(1).front());
+  host.hand_over();
+  stage.run_for(1s);
+  host.crash();
+  host.restart();
+  stage.run_for(1s);
+  EXPECT_EQ(unanswered(stage), 0);
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0);
+}
+
+TEST_P(ALastResort, TakesOverFromAnExitThatGetsASourceCheck) {
+  AmongSourceChecks stage(GetParam());
+  stage.world.network.check_sources_at(SiteSet::first(3));
+  stage.run_for(4s);
+  EXPECT_EQ(unanswered(stage), 0);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
+TEST_P(ALastResort, IsLeftWhenAnExitOfTheHostsChoiceIsBack) {
+  Clouded stage(GetParam(), SiteSet::only(2));
+  stage.pause(stage.fleet.forwarders_of(2), 3s);
+  stage.run_for(2s);
+  SiteSet senders;
+  auto send = std::move(stage.world.send_to_player);
+  stage.world.send_to_player = [&](SiteId from, Bytes packet) {
+    if (!stage.world.history.made_by_fabric(packet)) senders.add(from);
+    send(from, packet);
+  };
+  EXPECT_EQ(unanswered(stage), 0);
+  EXPECT_EQ(senders.bits(), SiteSet::only(2).bits());
+}
+
+// The host's last words of the outage are held up on their way, and come once the clients have new sessions.
+TEST(AHostWithNoRouteToPlayers, EndsNoSessionThatBeginsAfterItsRouteIsBack) {
+  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/1));
+  stage.place_in(1);
+  stage.stay_at(0, {});
+  stage.connect();
+  stage.world.findings.collect();  // The judge does not know of this fault.
+  auto& host = static_cast<Host&>(*stage.hosts_of(1).front());
+  host.set_route_to_players(false);
+  stage.run_for(1100ms);
+  while (stage.reset() == 0) stage.run_for(10ms);
+  stage.world.network.link(1, 0).lag[static_cast<size_t>(Channel::kTunnel)] = 1s;
+  stage.run_for(300ms);
+  stage.lag(1, Channel::kTunnel, 0s);
+  ASSERT_EQ(stage.reset(), 48);
+  host.set_route_to_players(true);
+  for (size_t old = 0; old < 48; ++old) stage.players.reconnect(stage.world.history.connections()[old]);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 48);
+  EXPECT_EQ(std::ranges::count_if(stage.world.history.connections(),
+                                  [](const Connection& one) { return one.established && !one.ended; }),
+            48);
 }
 
 TEST_P(AnExit, ThatIsTheLastAndItsHostsMonitorMayPauseForASecond) {

@@ -14,12 +14,9 @@ bool ExitChoice::answers(const Candidate& candidate) const {
 }
 
 bool ExitChoice::is_promising(const Candidate& candidate) const {
+  if (!candidate.is_trusted()) return false;
   if (candidate.pass != 0) return answers(candidate) && candidate.is_fit && candidate.failures == 0;
   return node_.clocks.awake() - candidate.first_asked_at < kFailureKnownWithin;
-}
-
-bool ExitChoice::hears_any() const {
-  return std::ranges::any_of(candidates_, std::bind_front(&ExitChoice::answers, this));
 }
 
 bool ExitChoice::on_pass(NodeId from, const msg::Pass& pass) {
@@ -40,18 +37,22 @@ void ExitChoice::avoid(const std::vector<NodeId>& failed) {
   for (Candidate& one : candidates_) one.failures = static_cast<uint32_t>(std::ranges::count(failed, one.id));
 }
 
-// Each host has its own order within a site, which a forwarder's coming or going does not upset.
+void ExitChoice::note_proven(NodeId exit) {
+  for (Candidate& one : candidates_) one.is_proven |= one.id == exit;
+}
+
+// Each host has its own order within a site, which a forwarder's coming or going does not upset. Its own site
+// is the worst last resort, being the likeliest to have the same source check.
 void ExitChoice::rank_forwarders() {
   const Peers& peers = node_.peers;
   const std::pair state(peers.version(), peers.count());
   if (std::exchange(ranked_for_, state) == state) return;
-  const auto sites = peers.sites_nearest_first();
+  auto sites = peers.sites_nearest_first();
+  if (!node_.settings.exit_sites.has(node_.self.site)) std::ranges::rotate(sites, sites.begin() + 1);
   std::vector<std::tuple<ptrdiff_t, uint64_t, NodeId>> order;
   peers.each([&](const Peer& peer) {
     const NodeInfo& info = peer.info;
-    if (peer.is_host || peer.replaced || info.id == node_.self.id ||
-        !node_.settings.exit_sites.has(info.site))
-      return;
+    if (peer.is_host || peer.replaced || info.id == node_.self.id) return;
     order.emplace_back(std::ranges::find(sites, info.site) - sites.begin(),
                        remix(static_cast<uint64_t>(node_.self.id) << 32 | static_cast<uint64_t>(info.id)),
                        info.id);
@@ -61,42 +62,62 @@ void ExitChoice::rank_forwarders() {
   for (const auto& place : order) ranked_.push_back(std::get<NodeId>(place));
 }
 
+// An old view has dead forwarders for alive, so a host that gets no new one goes by whom it hears.
 ExitChoice::Standing ExitChoice::standing_of(const Peer& forwarder) const {
   const Candidate* known = find(forwarder.info.id);
-  if (!node_.peers.alive(forwarder) && (known == nullptr || !answers(*known))) return Standing::kSilent;
+  const bool lives = node_.peers.has_lost_views() ? node_.clocks.awake() - forwarder.heard_at < kSuspectAfter
+                                                  : node_.peers.alive(forwarder);
+  if (!lives && (known == nullptr || !answers(*known))) return Standing::kSilent;
   return forwarder.draining() ? Standing::kDrains : Standing::kServes;
 }
 
 ExitChoice::Candidate ExitChoice::as_candidate(const Peer& forwarder) const {
   if (const Candidate* known = find(forwarder.info.id)) return *known;
-  return {.id = forwarder.info.id, .site = forwarder.info.site, .first_asked_at = node_.clocks.awake()};
+  return {.id = forwarder.info.id,
+          .site = forwarder.info.site,
+          .is_preferred = node_.settings.exit_sites.has(forwarder.info.site),
+          .first_asked_at = node_.clocks.awake()};
 }
 
-// Forwarders that drain are asked only if no other promises to serve. The monitors take a startup
-// forwarder for dead, so the silent ones are asked too while nobody answers.
-void ExitChoice::list_candidates() {
-  std::vector<Candidate> listed;
-  SiteSet promising;
-  for (const Standing standing : {Standing::kServes, Standing::kDrains, Standing::kSilent}) {
-    if (!promising.empty() || (standing == Standing::kSilent && hears_any())) break;
-    std::array<uint32_t, kMaxSites> taken{};
-    for (const NodeId id : ranked_) {
-      const Peer& peer = *node_.peers.find(id);
-      const SiteId site = peer.info.site;
-      if (listed.size() == ExitTable::kMost || promising.size() == 2) break;
-      const uint32_t wanted = listed.empty() || listed.front().site == site ? kReplyShares : 1;
-      if (taken[site] == wanted || standing_of(peer) != standing) continue;
-      ++taken[site];
-      listed.push_back(as_candidate(peer));
-      if (is_promising(listed.back())) promising.add(site);
-    }
+void ExitChoice::list(Listing& listing, bool preferred, Standing standing) const {
+  auto& [listed, promising] = listing;
+  std::array<uint32_t, kMaxSites> taken{};
+  for (const NodeId id : ranked_) {
+    if (listed.size() == ExitTable::kMost || promising.size() == 2) return;
+    const Peer& peer = *node_.peers.find(id);
+    const SiteId site = peer.info.site;
+    const uint32_t wanted = listed.empty() || listed.front().site == site ? kReplyShares : 1;
+    if (node_.settings.exit_sites.has(site) != preferred || taken[site] == wanted ||
+        standing_of(peer) != standing)
+      continue;
+    ++taken[site];
+    listed.push_back(as_candidate(peer));
+    if (is_promising(listed.back())) promising.add(site);
   }
-  if (!listed.empty()) candidates_ = std::move(listed);
+}
+
+// Forwarders that drain are asked only if no other promises to serve. The monitors take a startup forwarder
+// for dead, so the silent ones are asked too while nobody as good answers.
+void ExitChoice::list_candidates() {
+  Listing listing;
+  for (const bool preferred : {true, false}) {
+    list(listing, preferred, Standing::kServes);
+    if (listing.promising.empty()) list(listing, preferred, Standing::kDrains);
+  }
+  for (const bool preferred : {true, false}) {
+    const auto is_as_good = [&](const Candidate& one) {
+      return answers(one) && (one.is_preferred || !preferred);
+    };
+    const SiteSet as_good = preferred ? node_.settings.exit_sites : SiteSet::all();
+    if ((listing.promising & as_good).empty() && std::ranges::none_of(candidates_, is_as_good))
+      list(listing, preferred, Standing::kSilent);
+  }
+  if (!listing.candidates.empty()) candidates_ = std::move(listing.candidates);
 }
 
 std::vector<NodeId> ExitChoice::best_candidates() const {
   const auto flaws = [&](const Candidate& one) {
-    return std::tuple(!answers(one), one.failures, !one.is_fit);
+    return std::tuple(!answers(one), !one.is_trusted(), one.failures, !one.is_fit, !one.is_preferred);
   };
   const Candidate& first = *std::ranges::min_element(candidates_, {}, flaws);
   std::vector<NodeId> best;

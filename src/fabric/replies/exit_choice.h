@@ -1,6 +1,9 @@
 // A host's replies are lost for as long as it sends them to a dead exit, and its monitors may have died with
 // that exit. So it asks a few forwarders for a pass at every beat: some in the nearest site, which carry its
 // replies, and one in the next, which stands by. It uses only those that answer.
+//
+// `exit_sites` is a preference. Any other forwarder is a last resort, since one that can send no reply could
+// send no reset either. It may well be behind a source check, so one whose probe has got out goes first.
 #pragma once
 
 #include "fabric/node.h"
@@ -17,8 +20,12 @@ class ExitChoice {
       return heard_at - tunnel_heard_at < kSuspectAfter && tunnel_heard_at != Time{};
     }
 
+    bool is_trusted() const { return is_preferred || is_proven; }
+
     NodeId id = NodeId::kNone;
     SiteId site = 0;
+    bool is_preferred = false;  // It is in one of the `exit_sites`.
+    bool is_proven = false;     // What it has sent from an anycast address has got out.
     bool is_fit = true;
     uint32_t failures = 0;  // For so many addresses, what it sends does not get out.
     uint32_t pass = 0;
@@ -34,17 +41,21 @@ class ExitChoice {
   bool on_pass(NodeId from, const msg::Pass& pass);
   // Each is named once for each address that fails there.
   void avoid(const std::vector<NodeId>& failed);
+  void note_proven(NodeId exit);
   void review();
 
   std::span<const Candidate> candidates() const { return candidates_; }
   // Null if it knows of no forwarder.
   const Candidate* exit_of(uint32_t share) const { return find(exits_[share]); }
-  bool hears_any() const;
 
   void serialize(Archive& archive) { archive(candidates_, exits_); }
 
  private:
   enum class Standing : uint8_t { kServes, kDrains, kSilent };
+  struct Listing {
+    std::vector<Candidate> candidates;
+    SiteSet promising;
+  };
 
   const Candidate* find(NodeId id) const;
   bool answers(const Candidate& candidate) const;
@@ -52,11 +63,12 @@ class ExitChoice {
   Standing standing_of(const Peer& forwarder) const;
   Candidate as_candidate(const Peer& forwarder) const;
   void rank_forwarders();
+  void list(Listing& listing, bool preferred, Standing standing) const;
   void list_candidates();
   std::vector<NodeId> best_candidates() const;
 
   Node& node_;
-  std::vector<NodeId> ranked_;  // By site, nearest first.
+  std::vector<NodeId> ranked_;  // By site, best first.
   std::pair<uint64_t, size_t> ranked_for_;
   Time reviewed_at_{};
   std::vector<Candidate> candidates_;

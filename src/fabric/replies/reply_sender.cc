@@ -135,7 +135,7 @@ void ReplySender::ask_for_passes() {
   }
 }
 
-Time ReplySender::tick(bool sees_fabric) {
+Time ReplySender::tick() {
   if (node_.settings.exit_sites.empty()) {
     // A predecessor may have had exits.
     if (std::exchange(has_news_, false) && memory_ != nullptr) store_once(memory_->table->is_on, 0U);
@@ -145,8 +145,6 @@ Time ReplySender::tick(bool sees_fabric) {
   if (is_beat && route_checks_.due(node_.now())) ways_.clear();
   if (is_beat || has_news_) review();
   if (is_beat) ask_for_passes();
-  if (!last_hope_at_ || !sees_fabric || choice_.hears_any()) last_hope_at_ = node_.clocks.awake();
-  has_no_exit_ = node_.clocks.awake() - *last_hope_at_ >= kFailureKnownWithin;
   return beats_.next();
 }
 

@@ -31,15 +31,13 @@ class ReplySender final : public Ports {
   void send_to_player(const IpAddress& player, Bytes packet) override;
 
   void on_pass(const Peer& from, const msg::Pass& pass) { has_news_ |= choice_.on_pass(from.info.id, pass); }
-  // Silence says nothing about the exits unless the host `sees_fabric`.
-  Time tick(bool sees_fabric);
-  // The fabric lives, and none of the forwarders that this host may use does.
-  bool has_no_exit() const { return has_no_exit_; }
+  Time tick();
   // Those that it uses, or that stand by.
   std::vector<NodeId> exits() const;
   void avoid(const std::vector<NodeId>& failed) { choice_.avoid(failed); }
+  void note_proven(NodeId exit) { choice_.note_proven(exit); }
 
-  void serialize(Archive& archive) { archive(choice_, last_hope_at_); }
+  void serialize(Archive& archive) { archive(choice_); }
 
  private:
   struct Lane {
@@ -62,8 +60,6 @@ class ReplySender final : public Ports {
   Periodic beats_{kBeat};
   Periodic route_checks_{kOutageAllowed / 2};
   bool has_news_ = true;
-  bool has_no_exit_ = false;
-  std::optional<Time> last_hope_at_;  // On the awake clock.
   absl::flat_hash_map<NodeId, ExitMemory::Way> ways_;
   std::vector<Lane> lanes_;  // Empty until the first reply.
   std::vector<uint8_t> wrapped_;

@@ -31,10 +31,9 @@ Time LostRoutes::tick(bool has_fault) {
 void LostRoutes::look_at(Hold& hold) {
   replies_.watch(hold);
   const auto known = last_lap_.find(hold.id);
-  const Time found = node_.now() - (sender_.has_no_exit() ? kFailureKnownWithin : 0s);
-  const Time since = known != last_lap_.end() ? known->second : found;
+  const Time since = known != last_lap_.end() ? known->second : node_.now();
   const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
-  if (!rests && has_route(hold) && !replies_.has_lost_replies_of(hold) && !sender_.has_no_exit()) return;
+  if (!rests && has_route(hold) && !replies_.has_lost_replies_of(hold)) return;
   const bool is_due = node_.now() - since > kOutageAllowed || replies_.has_lost_all_replies_of(hold);
   this_lap_[hold.id] = is_due ? Time{} : since;
   if (is_due && !rests) end(hold);
@@ -53,7 +52,7 @@ void LostRoutes::end(Hold& hold) {
   if (teller == nullptr || !node_.peers.alive(*teller))
     teller = view_.spreader(node_.hasher.key(hold.flow).shard);
   if (teller == nullptr) return;
-  node_.transport.send(*teller, msg::NoWayBack{hold.flow, hold.server_next});
+  node_.transport.send(*teller, msg::NoWayBack{hold.flow, hold.server_next, node_.clocks.ballot()});
   if (hold.flow.is_tcp()) expiry_.abort(hold);
 }
 

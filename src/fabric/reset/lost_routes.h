@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "fabric/connection/gate_expiry.h"
-#include "fabric/replies/reply_sender.h"
 #include "fabric/tcp/reply_test.h"
 
 namespace ff {
@@ -13,19 +12,13 @@ namespace ff {
 class LostRoutes {
  public:
   LostRoutes(Node& node, AgentPorts& ports, HoldTable& table, const HostView& view, GateExpiry& expiry,
-             ReplyTest& replies, const ReplySender& sender)
-      : node_(node),
-        ports_(ports),
-        table_(table),
-        view_(view),
-        expiry_(expiry),
-        replies_(replies),
-        sender_(sender) {}
+             ReplyTest& replies)
+      : node_(node), ports_(ports), table_(table), view_(view), expiry_(expiry), replies_(replies) {}
 
   // If not, the round gets no answer, and its ingress refuses the player.
   bool can_answer(const Flow& flow) {
     replies_.on_newcomer(flow);
-    return ports_.reply_route(flow) != ReplyRoute::kNone && !replies_.refuses(flow) && !sender_.has_no_exit();
+    return ports_.reply_route(flow) != ReplyRoute::kNone && !replies_.refuses(flow);
   }
   // It looks only while the host's network has a fault, or its routes leave some networks out.
   Time tick(bool has_fault);
@@ -43,7 +36,6 @@ class LostRoutes {
   const HostView& view_;
   GateExpiry& expiry_;
   ReplyTest& replies_;
-  const ReplySender& sender_;
   Time due_{};
   size_t next_ = 0;
   // Since when each hold's player has had no route, or Time{} once a UDP one has been told.

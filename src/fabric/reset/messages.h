@@ -37,6 +37,7 @@ struct Brief {  // What it takes to reset a client of a host in trouble, should 
 struct NoWayBack {  // The host has no route to this client, which is to be reset at `seq`.
   Flow flow;
   uint32_t seq;
+  Ballot sent;
 };
 struct ForPlayer {  // A notice or a probe, from a node whose own may not get out.
   Flow flow;

@@ -181,7 +181,10 @@ void ReplyTest::on_heard(const msg::ProbeHeard& heard) {
   }
   const bool was_a_miss = trial.is_a_miss(test.source.address);
   trial.heard_from[probe] = heard.sender.address;
-  if (probe == kAnycast) return test.note_proven(trial.sent, kBetweenCalmTrials);
+  if (probe == kAnycast) {
+    sender_.note_proven(test.exit);
+    return test.note_proven(trial.sent, kBetweenCalmTrials);
+  }
   if (was_a_miss || !trial.is_a_miss(test.source.address) || trial.sent < test.unheard_since) return;
   ++test.misses;
   test.missed_at = node_.now();
@@ -230,7 +233,7 @@ void ReplyTest::review() {
                " do not get out, though the host's own do: " +
                (node_.settings.exit_sites.empty()
                     ? R"(its network must not check their source, unless servers.replies is "forwarder")"
-                    : "its exits must be let send them, or be left out of servers.exit_sites");
+                    : "its exits must be let send them");
     }
   }
   unheard_ = failed & ~sound;
