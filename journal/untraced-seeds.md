@@ -12,3 +12,6 @@ Seeds 94000001 to 94020000 ran at d7c37c6e. None gave a second server. These ten
 | 94002172 | A refusal in the calm | Floods had filled a host's room for unconfirmed connections. | The known issue of small tables after a flood. |
 | 94003650 | A refusal in the calm | Two sites of one panel lost their seats, and the rebuild waited for a dead host. | The known issue of two sites of a panel. |
 | 101000363 | A reset after 2.55 s | A connection opened as a split began, and its client paused twice for about 500 ms. | It looks like the known issue of quiet clients in a split, which the judge did not recognise. |
+
+In 32 of those 3,000 runs, overlapping faults made an answer or a reset take 2 to 4.4 s, which no promise covers. Each had a split, and the first late connection of each was a UDP flow.
+Such a flow waits for the split to end, and the judge excuses that only where it is the one fault. These were sorted by their faults, and not followed packet by packet.

@@ -261,10 +261,12 @@ TEST_F(StartupForwarderTest, SendsAReplyOnAndItsForwarderDoesNotSendItAgain) {
 }
 
 TEST_F(StartupForwarderTest, ItsForwarderRepeatsNoNumberThoughItTakesOverAtOnce) {
+  settle();
   fabric_.restart_forwarders({1});
   fabric_.frozen = {1};
   startup_->on_membership(fabric_.membership(), fabric_.now);
   const auto first = static_cast<ptrdiff_t>(fabric_.tapped.size());
+  from_player(datagram_);
   startup_->tick(fabric_.now);
   startup_->hand_over(fabric_.forwarder(1), fabric_.now);
   ASSERT_GT(std::ssize(fabric_.tapped), first) << "it has not spoken";

@@ -114,6 +114,9 @@ TEST_F(VerdictsTest, AHostOutlivesItsSitesForwardersIfAnotherSiteHearsIt) {
   reports_[kHostSite].clear();
   for (SiteId listener = 0; listener < 5; ++listener) lose_contact(listener, kHostSite, Contact::kDead);
   reports_[2][0].exceptions = {{kHost, Contact::kDirect}};
+  EXPECT_EQ(view().exceptions, (std::vector<msg::Exception>{{kHost, Contact::kSuspect}}))
+      << "no way leads there";
+  reports_[2][0].reaches.add(kHostSite);
   EXPECT_EQ(view().exceptions, (std::vector<msg::Exception>{{kHost, Contact::kDirect}}));
 }
 
