@@ -88,8 +88,7 @@ class LentRoutesTest : public testing::Test {
         version);
     const auto host_at = [&](uint32_t place) { return &memory_->hosts[place]; };
     if (route == nullptr ||
-        !find_tunnel(
-            memory_->control, *route, version, host_at, 0, now_ns, [&] { return now_ns; }, found)) {
+        !find_tunnel(memory_->control, *route, version, host_at, 0, now_ns, [&] { return now_ns; }, found)) {
       return std::nullopt;
     }
     found.note_use(now_ns);

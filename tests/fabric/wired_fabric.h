@@ -78,8 +78,7 @@ class WiredFabric final : fuzzing::Unplugged {
   void lapse_host(uint32_t id);
   // Replaces the node by a successor. It calls `between_slices` after each slice but the last.
   // Returns how many slices that took.
-  size_t hand_over(
-      uint32_t id, const std::function<void()>& between_slices = [] {});
+  size_t hand_over(uint32_t id, const std::function<void()>& between_slices = [] {});
 
   const std::shared_ptr<const Membership>& membership() const { return membership_; }
   const Shape& shape() const { return shape_; }

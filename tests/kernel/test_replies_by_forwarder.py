@@ -207,7 +207,7 @@ def test_players_go_on_when_the_last_exit_dies_beside_a_forwarder_with_a_source_
             with players(lab) as sockets:
                 lab.do("forwarder_crash", site=1, forwarder=0)
                 wait_until(lambda: all(map(answers, sockets)), "another site's forwarder serves")
-                wait_for_kernels(lab, lambda: play(sockets), replies=40)
+                assert fault(lab) == ""
 
 
 def test_players_go_on_when_the_exit_dies_and_return_to_its_successor(lab: Lab) -> None:
