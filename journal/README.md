@@ -205,6 +205,7 @@ Entries from before 0.5.0 use these names:
 - [One lossy path inside a site is never gone round](lossy-path.md) (0.4.0), superseded by [Lossy links, by the receiver's report](lossy-links.md)
 - [Links that are narrow or slow](narrow-and-slow-links.md) (0.4.0)
 - [A node whose two networks fail in opposite directions](one-way-paths.md) (0.4.0)
+- [A host that others vouch for, and that no way leads to](vouched-but-out-of-reach.md) (0.6.0)
 - [Stalls that moved routes and multiplied work](short-stalls.md) (0.5.0)
 - [Starved nodes that were never heard](stuttering-monitors.md) (0.4.0)
 - [Tunnels that never arrived were used for ever](unheard-tunnels.md) (0.3.0)
@@ -437,8 +438,9 @@ Entries from before 0.5.0 use these names:
 
 ## The game host's network
 
-**Read first:** [The agent maps ports itself, and no longer repairs the host's NAT](targets.md) (0.5.0)
+**Read first:** [Any forwarder is a host's last exit](any-exit.md) (0.6.0)
 
+- [The agent maps ports itself, and no longer repairs the host's NAT](targets.md) (0.5.0)
 - [The players of a removed address got no reset](a-removed-address.md) (0.4.0)
 - [A flush of the host's NAT changed a container's players' ports](flushed-nat.md) (0.4.0), superseded by [The agent maps ports itself, and no longer repairs the host's NAT](targets.md)
 - [Long IPv6 datagrams never reached a container with a narrow link](narrow-containers.md) (0.3.0)
@@ -571,7 +573,7 @@ Entries from before 0.5.0 use these names:
 - [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
 - [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
 - [A new firewall rule does not stop a container's open TCP connection](ban-misses-open-tcp.md) (0.5.1)
-- [Ten of 20,000 seeds break a promise with no known issue to blame](untraced-seeds.md) (0.5.1)
+- [Ten of 20,000 seeds broke a promise with no known issue to blame](untraced-seeds.md) (0.5.1)
 - [Members that join an etcd after `--force-new-cluster` can differ from it](regrown-etcd.md) (0.5.1)
 - [The kernel's tests failed by chance](kernel-flakes.md) (0.5.1)
 - [Newcomers to a claimed port were refused while its agent restarted](claimants-restart.md) (0.5.1)

@@ -9,7 +9,7 @@
 namespace ff {
 namespace {
 
-struct KernelQuestions : testing::Test, fuzzing::Unplugged {
+struct KernelAsker : fuzzing::Unplugged {
   void send_datagram(const Endpoint& to, Bytes /*datagram*/) override { asked.insert(to.port); }
 
   std::set<uint16_t> ports_asked_at(const NodeInfo& host) {
@@ -26,12 +26,13 @@ struct KernelQuestions : testing::Test, fuzzing::Unplugged {
   std::set<uint16_t> asked;
 };
 
-TEST_F(KernelQuestions, GoToEachAddressThatIsKnownAndToNoOther) {
+TEST(KernelQuestions, GoToEachAddressThatIsKnownAndToNoOther) {
+  KernelAsker asker;
   NodeInfo host = fuzzing::node_info(4);
   host.wan_address.port = 44;
-  EXPECT_EQ(ports_asked_at(host), (std::set<uint16_t>{4, 44}));
+  EXPECT_EQ(asker.ports_asked_at(host), (std::set<uint16_t>{4, 44}));
   host.wan_address = {};
-  EXPECT_EQ(ports_asked_at(host), std::set<uint16_t>{4});
+  EXPECT_EQ(asker.ports_asked_at(host), std::set<uint16_t>{4});
 }
 
 }  // namespace
