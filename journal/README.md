@@ -93,7 +93,7 @@ Entries from before 0.5.0 use these names:
 - [Wrong resets that a deadline forces](forced-resets.md) (0.3.0)
 - [A probe that harms nobody](harmless-probes.md) (0.3.0)
 - [Crashes in quick succession lost a dead host's deposits](heirs.md) (0.4.0)
-- [A host is not forgotten while its UDP clients send](lapsed-hosts.md) (0.5.0)
+- [A host is not forgotten while its UDP clients send](lapsed-hosts.md) (0.5.0), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
 - [Late resets that are left](late-resets-left.md) (0.4.0)
 - [A dead host's RST is repeated later again](later-resets.md) (0.5.0)
 - [The storm after a site's loss, and slow routers](lighter-storm.md) (0.5.0)
@@ -138,8 +138,8 @@ Entries from before 0.5.0 use these names:
 - [A UDP flow keeps its order across the kernel and user space](order-across-paths.md) (0.5.0)
 - [A site's loss after UDP churn made the live flows' resets late](resets-after-udp-churn.md) (0.4.0)
 - [The host sends a UDP flow's refusal](the-host-refuses.md) (0.2.0)
-- [A blocked network's flood gave its other players a second server](blocked-flows-expired.md) (0.5.1)
-- [A client that the router left at a cut-off site reached a second server](client-at-a-silent-site.md) (0.5.1)
+- [A blocked network's flood gave its other players a second server](blocked-flows-expired.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
+- [A client that the router left at a cut-off site reached a second server](client-at-a-silent-site.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
 - [A client that ignored its errors reached a second server](closed-port-moved-its-clients.md) (0.5.1)
 - [A datagram came twice across a relay's restart](copies-across-a-relays-restart.md) (0.5.1)
 - [With threads, short datagrams overtook fragmented ones](fragments-and-threads.md) (0.5.1)
@@ -147,13 +147,14 @@ Entries from before 0.5.0 use these names:
 - [New datagrams overtook old ones after an agent's pause](order-after-a-pause.md) (0.5.1)
 - [A phone that moved while its agent restarted was told that its server was gone](phones-and-absent-agents.md) (0.5.1)
 - [A datagram ended with another player's bytes](stale-fragments.md) (0.5.1)
-- [One dark site shut out every new UDP player](shed-flows.md) (0.5.1)
+- [One dark site shut out every new UDP player](shed-flows.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
 - [Long datagrams from a slow uplink were overtaken](fragments-from-slow-uplinks.md) (0.5.1)
 - [A UDP server's successor on the host got its players](successor-on-the-host.md) (0.5.1)
 - [A wildcard UDP server never learnt an IPv4 path's MTU](udp-path-mtu.md) (0.5.1)
-- [Ended UDP flows filled the forwarders beside a dark site](forgotten-flows.md) (0.5.1)
+- [Ended UDP flows filled the forwarders beside a dark site](forgotten-flows.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
 - [The script for a returning fixed port stops in its setup (N18)](fixed-port-returns.md) (0.5.1)
 - [Two kinds of successor on the host still got the old players](unseen-successors.md) (0.5.1)
+- [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md) (0.6.0)
 
 ## Splits and overlapping faults
 

@@ -1,51 +1,47 @@
-/* Rule 10: a stopped host's UDP tuple stays closed for as long as its client sends. The main model assumes that
- * the wait after a retirement outlasts the flow, which no fixed wait can do for UDP.
+/* Rule 10: a stopped host's UDP tuple stays closed until its server has not heard the flow for as long as a flow may
+ * be idle, which is FORGETTING ticks. The main model assumes that. No wait depends on what the client does.
  *
- * One tuple, its three homes, a steward and etcd. The client pauses for less than FORGETTING ticks, and every home
- * hears its datagrams. Any home may lose its memory at any time, and its deposit and its ledger too. A report is up
- * to a tick old, and the steward's write takes effect at any later time. All timers count down. */
+ * One tuple, its three homes, a steward and etcd. The host may still run when it is retired. Any home may lose its
+ * memory at any time, and its deposit and its ledger too. The steward may be replaced, and its write takes effect at
+ * any later time. All timers count down. */
 
-#define FORGET_UNASKED 1
-#define ONE_REPORT 2
-#define BEHIND_REPORTS 3
-#define LAPSE_FREES_ALL 4
-#define SHORT_LISTENING 5
-#define NO_PRESUMING 6
-#define RECALLED_IS_SILENT 7
-#define COPY_OMITS_USE 8
+#define LAPSE_FREES_ALL 1
+#define LAPSE_ENDS_REBUILD 2
+#define FORGETS_AT_LAPSE 3
+#define TIMED_WHILE_IT_MAY_RUN 4
+#define LAPSE_COUNTS_FOR_MORE 5
 #ifndef MUTANT
 #define MUTANT 0
 #endif
 
-#define WAIT FORGETTING
-#define down(timer) timer = (timer > 0 -> timer - 1 : 0)
+#define IDLE FORGETTING
+#define LAPSE (FORGETTING / 2)
+#define UNTIMED 255
+#define down(timer) timer = (timer > 0 && timer != UNTIMED -> timer - 1 : timer)
 #define each(what) what(0); what(1); what(2)
 #define count(what) (what(0) + what(1) + what(2))
 
-mtype = { retired, lapsed, forgotten };
+mtype = { may_run, stopped, lapsed, forgotten };
 
 typedef Home {
   bool is_behind;
   bool vote;
   bool has_record = true;  /* Its deposit or its ledger has the vote that it had when it last was caught up. */
   bool recorded;
-  bool reports_silence;
-  byte heard;
-  byte listens
+  byte wait = UNTIMED
 };
 
 Home home[3];
-mtype tombstone = retired;
-byte wait = WAIT;
-bool has_begun, forgets;
-byte patience = WAIT;  /* The client sends before this runs out. */
+mtype tombstone = may_run;
+byte steward = UNTIMED;
+byte flow = IDLE;  /* It has ended at 0. */
+bool has_begun, lapses, forgets;
 
-#define TICK(h) down(home[h].heard); down(home[h].listens); home[h].reports_silence = false
-#define HEAR(h) \
-  home[h].vote = home[h].vote || home[h].is_behind && tombstone != forgotten && MUTANT != NO_PRESUMING; \
-  home[h].heard = (home[h].vote -> WAIT : 0)
-#define IS_SILENT(h) home[h].reports_silence
-#define GRANTS(h) (!home[h].is_behind && !home[h].vote)
+#define IS_TIMED (tombstone != may_run || MUTANT == TIMED_WHILE_IT_MAY_RUN)
+#define FIRST_WAIT (tombstone == lapsed -> IDLE - LAPSE - (MUTANT == LAPSE_COUNTS_FOR_MORE) : IDLE)
+#define TICK(h) down(home[h].wait)
+#define IS_OVER(h) (tombstone == forgotten || home[h].wait == 0 || tombstone == lapsed && MUTANT == LAPSE_FREES_ALL)
+#define GRANTS(h) (!home[h].is_behind && (!home[h].vote || IS_OVER(h)))
 #define ME home[_pid]
 #define OTHER(n) home[(_pid + n) % 3]
 
@@ -53,21 +49,18 @@ active [3] proctype homes() provided (has_begun) {
 end:
   do
   :: d_step { ME.recorded = (ME.is_behind -> ME.recorded : ME.vote);
-              ME.is_behind = true; ME.vote = false; ME.heard = 0; ME.listens = WAIT - (MUTANT == SHORT_LISTENING) }
+              ME.is_behind = true; ME.vote = false; ME.wait = UNTIMED }
   :: d_step { ME.is_behind && ME.has_record; ME.has_record = false }
 
   /* A rebuild with a record, one with none, and a catch-up. */
-  :: d_step { ME.is_behind && ME.has_record; ME.vote = ME.vote || ME.recorded; ME.is_behind = false;
-              ME.heard = (ME.vote && MUTANT != RECALLED_IS_SILENT -> WAIT : ME.heard) }
-  :: d_step { ME.is_behind && (tombstone == forgotten || tombstone == lapsed && ME.listens == 0);
+  :: d_step { ME.is_behind && ME.has_record; ME.vote = ME.recorded; ME.is_behind = false }
+  :: d_step { ME.is_behind && (tombstone == forgotten || tombstone == lapsed && MUTANT == LAPSE_ENDS_REBUILD);
               ME.is_behind = false; ME.has_record = true }
   :: d_step { ME.is_behind && !OTHER(1).is_behind && !OTHER(2).is_behind;
-              ME.vote = ME.vote || OTHER(1).vote || OTHER(2).vote; ME.is_behind = false; ME.has_record = true;
-              ME.heard = (OTHER(1).heard + OTHER(2).heard > 0 && MUTANT != COPY_OMITS_USE -> WAIT : ME.heard) }
+              ME.vote = OTHER(1).vote || OTHER(2).vote; ME.is_behind = false; ME.has_record = true }
 
-  :: d_step { tombstone == forgotten || tombstone == lapsed && (ME.heard == 0 || MUTANT == LAPSE_FREES_ALL);
-              ME.vote = false; ME.heard = 0 }
-  :: d_step { (!ME.is_behind || MUTANT == BEHIND_REPORTS) && ME.heard == 0; ME.reports_silence = true }
+  :: d_step { IS_TIMED && ME.wait == UNTIMED; ME.wait = FIRST_WAIT }
+  :: d_step { IS_OVER(_pid); ME.vote = false }
   od
 }
 
@@ -76,11 +69,13 @@ active proctype world() {
   d_step { home[0].vote = true; home[1].vote = true; has_begun = true };
 end:
   do
-  :: d_step { patience > 1; patience--; down(wait); each(TICK) }
-  :: d_step { assert(count(GRANTS) < 2); patience = WAIT; each(HEAR) }
+  :: d_step { down(flow); down(steward); each(TICK) }
+  :: d_step { assert(flow == 0 || count(GRANTS) < 2); flow = (tombstone == may_run -> IDLE : flow) }
 
-  :: d_step { tombstone == retired && wait == 0; tombstone = lapsed }
-  :: d_step { wait == 0 && (count(IS_SILENT) >= 2 - (MUTANT == ONE_REPORT) || MUTANT == FORGET_UNASKED); forgets = true }
+  :: d_step { tombstone == may_run; tombstone = stopped }
+  :: d_step { steward = (IS_TIMED -> FIRST_WAIT : UNTIMED) }
+  :: d_step { steward <= IDLE - LAPSE; lapses = true; forgets = forgets || steward == 0 || MUTANT == FORGETS_AT_LAPSE }
+  :: d_step { lapses && tombstone == stopped; tombstone = lapsed }
   :: d_step { forgets; tombstone = forgotten }
   od
 }

@@ -8,6 +8,7 @@
 #include "lab/check/excuses.h"
 #include "lab/check/resets.h"
 #include "lab/check/split.h"
+#include "lab/rules/udp_flows.h"
 
 namespace ff::lab {
 namespace {
@@ -59,10 +60,29 @@ bool was_young_at(Time fault, const Story& story) {
 
 // A dark host looks like one that is cut off and still has the tuple, until it starts again or has been
 // silent for two minutes.
+constexpr Duration kRetiredWithin = 125s;
+
+Time known_to_have_stopped(const Server& server) {
+  return std::min(server.replaced, server.died + kRetiredWithin);
+}
+
 bool may_seem_cut_off(const Story& story, const Record& record) {
-  constexpr Duration kRetiredWithin = 125s;
+  return story.first_sent - kMostAnswerTime < known_to_have_stopped(record.server(story.previous_server));
+}
+
+// The host takes a moment to register again. A fault of another kind may begin the waits afresh.
+bool may_be_the_old_flow(const Story& story, const Record& record) {
+  constexpr Duration kRegisteredWithin = 5s;
   const Server& last = record.server(story.previous_server);
-  return story.first_sent - kMostAnswerTime < std::min(last.replaced, last.died + kRetiredWithin);
+  Time known = known_to_have_stopped(last) + kRegisteredWithin;
+  for (const Happening& fault : record.faults()) {
+    const Time over = fault.end != kNever ? fault.end : fault.at;
+    const bool is_death = fault.event.action == Action::kBackendCrash ||
+                          (fault.event.action == Action::kSiteDown && fault.at <= last.died);
+    if (!is_death && fault.at <= story.ended && over > last.died)
+      known = std::max(known, over + kRetiredWithin);
+  }
+  return story.first_sent < known + kUdpFlowLasts;
 }
 
 bool is_calm(const Story& story, const Record& record) {
@@ -151,6 +171,7 @@ void add_to_story(Story& story, const Observation& seen, const Record& record) {
   if (seen.kind == Kind::kStall) return story.note_delivery({seen.written, seen.at, seen.span, true});
   if (story.server == kNoServer) story.server = seen.server;
   if (seen.kind == Kind::kDoubled) return;
+  if (seen.packets > 0) story.note_packets(seen);
   story.stream_errors += seen.stream_errors;
   if (seen.kind == Kind::kOpened) ++story.open_visits;
   if (seen.kind == Kind::kClosed) {
@@ -167,7 +188,30 @@ void Judge::check_server(const Observation& seen, ServerId first, const Record& 
   if (seen.kind == Observation::Kind::kDoubled) return note_doubled(seen, record);
   if (seen.packets == 0) return;
   if (keep_history_) history_.visits.push_back({seen.conn, seen.server, seen.packets, seen.at});
-  if (seen.server == first) return;
+  if (seen.server != first) note_misrouted(seen, first, record);
+}
+
+// Returns whether its datagrams have rightly opened a new flow, since its own had ended. A server that writes
+// by itself keeps its flows, and in a split a host may see no quorum.
+bool Judge::judge_other_servers(const Story& story, const Record& record) {
+  if (!story.trouble || story.trouble->elsewhere.empty()) return false;
+  const std::vector<Observation>& elsewhere = story.trouble->elsewhere;
+  Time idle_from = story.heard_at;
+  for (const Happening& fault : record.faults()) {
+    const bool cuts_host_off =
+        fault.event.action == Action::kPartition ||
+        (fault.event.action == Action::kSiteIsolate && fault.event.site == record.server(story.server).site);
+    if (cuts_host_off && overlaps(fault, story)) idle_from = std::max(idle_from, fault.end);
+  }
+  const Time first_at = std::ranges::min(elsewhere, {}, &Observation::at).at;
+  if (scenario_.traffic[story.group].server_packets_per_s.mean() == 0 &&
+      idle_from <= first_at - kUdpFlowLasts)
+    return true;
+  for (const Observation& seen : elsewhere) note_misrouted(seen, story.server, record);
+  return false;
+}
+
+void Judge::note_misrouted(const Observation& seen, ServerId first, const Record& record) {
   figures_[Count::kMisrouted] += seen.packets;
   auto& examples = figures_.examples[static_cast<size_t>(Count::kMisrouted)];
   if (examples.size() < kExamplesOfEach) examples.push_back(describe_misrouted(seen, first, record, zero_));
@@ -184,13 +228,14 @@ void Judge::sentence(const Story& story, const Record& record) {
   excuse_.reset();
   violation_.reset();
   judge_setup(story, record);
+  const bool has_lapsed = judge_other_servers(story, record);
   if (story.established != kNever) {
     ++figures_[Count::kOpened];
     figures_.round_trip.add(2 * usual_delay(story, record));
     if (story.moved) ++figures_[Count::kMoved];
     if (story.ending == Ending::kReset) ++figures_[Count::kReset];
     if (story.fabric_delay >= Duration::zero()) figures_.fabric_delay.add(story.fabric_delay);
-    if (judge_fate(story, record)) judge_survivor(story, record);
+    if (!has_lapsed && judge_fate(story, record)) judge_survivor(story, record);
   }
   if (keep_history_) {
     history_.attempts.push_back({story.conn, story.group, story.first_site, story.last_site, story.ending,
@@ -226,7 +271,9 @@ void Judge::judge_refusal(const Story& story, const Record& record) {
   const bool follows_the_dead = death_of(story.previous_server, record) <= story.ended;
   ++figures_[follows_the_dead ? Count::kRefusedOnDeadTuple : Count::kRefusedCalm];
   if (!follows_the_dead) note_wait(story, "connections.refused_calm", wait);
-  if (story.met_full_table || (follows_the_dead && (story.is_udp || may_seem_cut_off(story, record)))) return;
+  if (story.met_full_table || (follows_the_dead && (story.is_udp ? may_be_the_old_flow(story, record)
+                                                                 : may_seem_cut_off(story, record))))
+    return;
   ++figures_[Count::kRefusedNeedlessly];
   if (note_wrong(figures_.examples.back(), "refused in a calm", story, record, {Symptom::kRefused}))
     note_wait(story, "connections.refused_needlessly", wait);

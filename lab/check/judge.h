@@ -18,6 +18,10 @@ class Judge {
 
   // For every observation of packets, also after the connection's sentence. `first` is its first server.
   void check_server(const Observation& seen, ServerId first, const Record& record);
+  // The same before its sentence. Only then is it known whether a UDP flow had ended.
+  void check_server(const Observation& seen, const Story& story, const Record& record) {
+    check_server(seen, story.is_udp ? seen.server : story.server, record);
+  }
   // Once for each attempt, when it has ended and its servers have had their say.
   void sentence(const Story& story, const Record& record);
 
@@ -34,6 +38,8 @@ class Judge {
   };
 
   void note_doubled(const Observation& seen, const Record& record);
+  void note_misrouted(const Observation& seen, ServerId first, const Record& record);
+  bool judge_other_servers(const Story& story, const Record& record);
   void judge_setup(const Story& story, const Record& record);
   void judge_refusal(const Story& story, const Record& record);
   bool judge_fate(const Story& story, const Record& record);

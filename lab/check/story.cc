@@ -68,4 +68,13 @@ void Story::note_delivery(const Delivery& delivery) {
   if (delivery.delay() > kMostAddedDelay) trouble_of(*this).stalls.push_back(delivery);
 }
 
+void Story::note_packets(const Observation& seen) {
+  if (seen.server == server) {
+    heard_at = std::max(heard_at, seen.at);
+  } else if (is_udp) {
+    if (!trouble) trouble = std::make_unique<Trouble>();
+    trouble->elsewhere.push_back(seen);
+  }
+}
+
 }  // namespace ff::lab

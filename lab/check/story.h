@@ -78,12 +78,39 @@ struct Departure {
   Time at;
 };
 
+// A word from a game server or the wide-area relay to the worker that owns a connection. It holds no pointer,
+// so that it can travel between machines.
+struct Observation {
+  enum class Kind : uint8_t {
+    kOpened,   // A server made a record for it.
+    kClosed,   // The sum of that record's packets after the first.
+    kPassing,  // One packet, of which the server keeps no record.
+    kArrived,  // The first packet through another site.
+    kDoubled,  // A datagram that its server has had before, though the network has not copied it.
+    kStall,
+    kLost,
+  };
+
+  Kind kind = Kind::kPassing;
+  uint8_t site = kNoSite;     // Where the packet came in. For one that a link has lost, where that begins...
+  uint8_t to_site = kNoSite;  // ...and ends.
+  Reason reason = Reason::kWideAreaLoss;
+  ConnId conn = kNoConn;
+  ServerId server = kNoServer;
+  uint32_t packets = 0;
+  uint32_t stream_errors = 0;
+  Time at;          // The last packet's arrival; for kLost, when it was sent.
+  Time written;     // kStall and kLost.
+  Duration span{};  // kClosed: the worst delay. kStall: the first retry. kLost: from `at` to the retry.
+};
+
 struct Trouble {
   std::vector<Departure> departures;  // Only those near a cut or a stall.
   std::vector<Try> tries;             // Of a UDP client that has waited for its answer.
   std::vector<Crossing> crossings;
   std::vector<Loss> losses;
   std::vector<Delivery> stalls;
+  std::vector<Observation> elsewhere;  // A UDP flow's datagrams at other servers than its first.
 };
 
 struct Story {
@@ -113,6 +140,7 @@ struct Story {
   Time first_sent;
   Time established = kNever;
   Time ended = kNever;
+  Time heard_at;           // By its first server, last.
   Time moved_at = kNever;  // Set until its server has had a packet through `last_site`.
   std::unique_ptr<Trouble> trouble;
 
@@ -122,32 +150,7 @@ struct Story {
   void note_departure(const Departure& departure);
   void note_crossing(const Crossing& crossing);
   void note_delivery(const Delivery& delivery);
-};
-
-// A word from a game server or the wide-area relay to the worker that owns a connection. It holds no pointer,
-// so that it can travel between machines.
-struct Observation {
-  enum class Kind : uint8_t {
-    kOpened,   // A server made a record for it.
-    kClosed,   // The sum of that record's packets after the first.
-    kPassing,  // One packet, of which the server keeps no record.
-    kArrived,  // The first packet through another site.
-    kDoubled,  // A datagram that its server has had before, though the network has not copied it.
-    kStall,
-    kLost,
-  };
-
-  Kind kind = Kind::kPassing;
-  uint8_t site = kNoSite;     // Where the packet came in. For one that a link has lost, where that begins...
-  uint8_t to_site = kNoSite;  // ...and ends.
-  Reason reason = Reason::kWideAreaLoss;
-  ConnId conn = kNoConn;
-  ServerId server = kNoServer;
-  uint32_t packets = 0;
-  uint32_t stream_errors = 0;
-  Time at;          // The last packet's arrival; for kLost, when it was sent.
-  Time written;     // kStall and kLost.
-  Duration span{};  // kClosed: the worst delay. kStall: the first retry. kLost: from `at` to the retry.
+  void note_packets(const Observation& seen);
 };
 
 }  // namespace ff::lab

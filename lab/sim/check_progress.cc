@@ -3,14 +3,18 @@
 #include <algorithm>
 #include <ranges>
 
+#include "lab/rules/udp_flows.h"
+
 namespace ff::lab::sim {
 namespace {
 
 using Obstacle = std::optional<std::string>;
 
 constexpr Duration kRecovery = 10s;
-// A rebuild waits W for a host that was retired, since a copy of one of its SYNs may still come.
+// A rebuild waits for a host that was retired, since a copy of one of its SYNs may still come, and for its
+// UDP flows to end unless their service has a time-out.
 constexpr Duration kRecoveryAfterRetirement = 180s;
+constexpr Duration kRecoveryAfterItsUdpFlows = kUdpFlowLasts + 20s;
 constexpr Duration kExchange = 5s;
 constexpr Duration kAnswer = 2s;
 constexpr Duration kLastStraggler = kClientLinger;
@@ -49,8 +53,11 @@ void Progress::require_ready() {
     return !unready() || world_.now() >= began + kRecovery;
   };
   world_.timeline.run_until(ready_or_late, kRecovery);
+  const Duration after_retirement = world_.plan.settings.services.front().udp_timeout
+                                        ? kRecoveryAfterRetirement
+                                        : kRecoveryAfterItsUdpFlows;
   await(Breach::kNoRecovery,
-        any_retired() ? kRecoveryAfterRetirement : std::max(Duration{}, from + 2s - (began + kRecovery)),
+        any_retired() ? after_retirement : std::max(Duration{}, from + 2s - (began + kRecovery)),
         [this] { return unready(); });
 }
 

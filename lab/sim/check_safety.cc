@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/rules/known_issues.h"
+#include "lab/rules/udp_flows.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -38,7 +39,23 @@ void Safety::check_packet(const Packet& packet) const {
   }
 }
 
-void Safety::check_one_backend(const Packet& packet, const ServerLife& server) const {
+// A datagram does not show which of its tuple's connections it is of. So the tuple keeps its server until
+// that has not heard it for a flow's idle time, or its clients must have given up.
+void Safety::check_flow_has_ended(const Packet& packet, const ServerLife& server) {
+  const Heard now{&server, timeline_.now()};
+  const Heard last = std::exchange(last_heard_.try_emplace(packet.flow, now).first->second, now);
+  const std::optional<Duration> timeout = plan_.settings.services.front().udp_timeout;
+  const Duration wait = timeout ? *timeout + kClientLinger : kUdpFlowLasts;
+  const Duration by_the_fastest_clock = wait * 1'000'000 / (1'000'000 + plan_.clock_error_ppm);
+  if (last.server == &server || now.at - last.at >= by_the_fastest_clock) return;
+  throw Violation(
+      Breach::kSecondBackend,
+      fmt::format("{} was handed {}, whose tuple {} heard {:.3f} s before", server.name,
+                  describe(packet, history_), last.server->name, in_seconds(now.at) - in_seconds(last.at)));
+}
+
+void Safety::check_one_backend(const Packet& packet, const ServerLife& server) {
+  if (packet.kind == PacketKind::kUdp) check_flow_has_ended(packet, server);
   Connection* connection = history_.connection_of(packet.bytes);
   if (connection == nullptr) return;
   if (connection->server == nullptr) connection->server = &server;

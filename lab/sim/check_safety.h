@@ -25,7 +25,7 @@ class Safety {
 
   // Every packet that leaves the fabric. It may make up its own, but none that carries a stream's bytes.
   void check_packet(const Packet& packet) const;
-  void check_one_backend(const Packet& packet, const ServerLife& server) const;
+  void check_one_backend(const Packet& packet, const ServerLife& server);
   static void check_message(const Connection& connection, Direction direction, size_t index, Bytes message);
   // The client, or else the game server, has accepted `reset`. The judgement may take a second.
   void check_reset(const Connection& connection, const Packet& reset);
@@ -43,6 +43,12 @@ class Safety {
   uint64_t stragglers() const { return stragglers_; }
 
  private:
+  struct Heard {
+    const ServerLife* server;
+    Time at;
+  };
+
+  void check_flow_has_ended(const Packet& packet, const ServerLife& server);
   void follow(Connection connection, Time reset_at);
   void condemn(const Connection& connection, Time reset_at, std::optional<Ground> ground);
   void allow(size_t ground) { ++grounds_.at(ground); }
@@ -53,6 +59,7 @@ class Safety {
   const Outages& outages_;
   Findings& findings_;
   Locator locate_ = [](const Connection&) { return std::nullopt; };
+  absl::flat_hash_map<Flow, Heard> last_heard_;  // By UDP tuple.
   Grounds grounds_{};
   uint64_t stragglers_ = 0;
 };

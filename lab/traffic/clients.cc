@@ -245,7 +245,7 @@ void Clients::observe(const Observation& seen, Time now) {
   const uint32_t slot = *entry & ~kInSlot;
   Client& client = clients_[slot];
   add_to_story(client.story, seen, world_->record);
-  judge_.check_server(seen, client.story.server, world_->record);
+  judge_.check_server(seen, client.story, world_->record);
   if (seen.kind == Observation::Kind::kOpened) update_rtt(client);
   if (client.phase == Phase::kEnded && !client.is_followed && !awaits_word(client.story) &&
       now >= client.story.ended + kLinger) {

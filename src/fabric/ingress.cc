@@ -97,7 +97,6 @@ void Ingress::steer_group(Group group, Time received) {
 [[gnu::always_inline]] inline bool Ingress::tunnel(const Packet& packet, const Key& key, Time received,
                                                    Route route, Peer* host, DatagramName name) {
   if (host == nullptr || !node_.peers.alive(*host)) {
-    openings_.stranded().on_unserved(packet);
     lookups_.on_doubtful_route(key, packet, received, route, name);
     return false;
   }
@@ -120,7 +119,6 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (!node_.services.find(key.flow) && !node_.services.may_be_served_elsewhere(key.flow))
     return refuse_unserved(packet);
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
-  openings_.stranded().on_unserved(packet);
   if (packet.has(tcp::kRst) && admission().take_proof(key, packet)) return;
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received, name)) return;
   if (packet.kind == PacketKind::kTcp && openings_.keep_after_syn(key, packet, received)) return;

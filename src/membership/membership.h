@@ -122,7 +122,7 @@ struct Retirement {
   Revision at = Revision::kNone;
   // Its wide-area address, for as long as only an operator's word says that it has stopped.
   std::optional<Endpoint> may_run_at{};
-  // It stopped so long ago that only UDP clients which have gone on sending can still have a flow with it.
+  // It stopped so long ago that only its UDP flows with no `udp_timeout` may not have ended.
   bool has_lapsed = false;
 };
 
@@ -193,7 +193,7 @@ struct RetireHost {  // Applies only if the host is still registered under this 
 };
 struct ForgetHost {  // Frees the host's claims, and removes it from Membership::retired.
   NodeId host = NodeId::kNone;
-  bool only_lapses = false;  // It stays there, since it may still have UDP clients.
+  bool only_lapses = false;  // It stays there, since its UDP flows may not have ended.
 };
 using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, DealPanels, ChangeRoll>;
 

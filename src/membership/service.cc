@@ -56,7 +56,7 @@ std::optional<Duration> udp_timeout_of(const std::vector<Service>& services, con
   return service ? services[*service].udp_timeout : std::nullopt;
 }
 
-bool has_endless_flows(const std::vector<Service>& services) {
+bool has_untimed_flows(const std::vector<Service>& services) {
   return std::ranges::any_of(services, [](const Service& service) {
     return !service.udp_timeout && std::ranges::count(service.protocols, Protocol::kUdp) > 0;
   });

@@ -68,8 +68,8 @@ bool overlap(const Service& a, const Service& b);
 std::optional<ServiceId> find_named(const std::vector<Service>& services, const std::string& name);
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow);
 std::optional<Duration> udp_timeout_of(const std::vector<Service>& services, const Flow& flow);
-// Some service has UDP and no `udp_timeout`, so its flows may outlast their host for any time.
-bool has_endless_flows(const std::vector<Service>& services);
+// Some service has UDP and no `udp_timeout`, so its flows outlast their host for as long as they may be idle.
+bool has_untimed_flows(const std::vector<Service>& services);
 bool is_service_address(const std::vector<Service>& services, const IpAddress& address);
 // Each once.
 std::vector<IpAddress> addresses_of(const std::vector<Service>& services);

@@ -1,4 +1,4 @@
-// A flood from a blocked network may leave its other clients none of the few datagrams that forwarders pass.
+// A blocked client's server hears nothing, so its UDP flow ends as an idle one does.
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
@@ -7,7 +7,7 @@
 namespace ff {
 namespace {
 
-TEST(ALongBlock, KeepsThePlayersUdpFlowsAndEndsThoseOfOneDatagram) {
+TEST(ALongBlock, EndsEachUdpFlowAfterItsIdleTime) {
   constexpr uint16_t kPlayers = 20;
   WiredFabric fabric;
   const auto holds = [&] { return fabric.holds(4) + fabric.holds(5) + fabric.holds(6); };
@@ -24,13 +24,11 @@ TEST(ALongBlock, KeepsThePlayersUdpFlowsAndEndsThoseOfOneDatagram) {
   }
   ASSERT_EQ(holds(), 3U * kPlayers);
 
-  block_for({{Prefix::everything(true)}}, kUdpIdle + 30s);
+  block_for({{Prefix::everything(true)}}, kUdpIdle - 7s);
+  EXPECT_EQ(holds(), 3U * kPlayers);
+  fabric.run_for(3s + 500ms);
   EXPECT_EQ(holds(), kPlayers);
-  for (const uint32_t host : {4, 5, 6})
-    EXPECT_EQ(fabric.agent(host)->status().holds_by_backend.front(), 0U) << "a drain waits for them";
-  block_for({}, kUdpIdle - 10s);
-  EXPECT_EQ(holds(), kPlayers);
-  fabric.run_for(20s);
+  fabric.run_for(3s);
   EXPECT_EQ(holds(), 0U);
 }
 

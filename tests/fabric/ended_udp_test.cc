@@ -85,5 +85,27 @@ TEST(EndedUdpFlows, ThatFillTheirShareCauseCountedRefusalsAndLeaveRoomForTcp) {
   EXPECT_EQ(newcomers_served(fabric, Protocol::kTcp), 8);
 }
 
+// Their clients have left by the operator's word. A datagram that comes all the same finds its server.
+TEST(QuietUdpFlows, HoldUpADrainOnlyUntilTheirClientsHaveTimedOut) {
+  for (const std::optional<Duration> timeout : {std::optional<Duration>{}, {10s}}) {
+    WiredFabric fabric;
+    fabric.settings.services.front().udp_timeout = timeout;
+    for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
+    const auto connections = [&] {
+      size_t sum = 0;
+      for (const uint32_t host : {4, 5, 6}) sum += fabric.agent(host)->status().holds_by_backend.front();
+      return sum;
+    };
+    play_short_udp_flows(fabric, 20);
+    fabric.run_for(26s);
+    EXPECT_EQ(connections(), 20U);
+    fabric.run_for(4s);
+    EXPECT_EQ(connections(), timeout ? 0U : 20U);
+    play_short_udp_flows(fabric, 20);
+    EXPECT_EQ(connections(), 20U);
+    EXPECT_EQ(fabric.count(Counter::kOpened), 20U);
+  }
+}
+
 }  // namespace
 }  // namespace ff

@@ -287,18 +287,24 @@ TEST_P(EachKindOfFlow, ABlockRefusesNewConnectionsAndSilencesOpenOnes) {
   EXPECT_FALSE(arcade.ended.contains(open));
 }
 
-TEST(Blocks, AUdpFlowThatGoesOnSendingKeepsItsServerThroughALongBlockAndAMove) {
-  Arcade arcade;
-  const Flow flow = arcade.open(1, one_client(kUdp)).at(0);
-  arcade.block({{Prefix::everything(true)}});
-  for (const uint32_t ingress : {1, 2, 3}) {
-    arcade.ingress = ingress;
-    EXPECT_EQ(arcade.stream(flow, 100, kUdpIdle * 2 / 5), 0);
+// A client that sends every 17 s is looked up each time.
+TEST(Blocks, AUdpFlowThatGoesOnSendingKeepsItsServerForItsIdleTimeAndThroughAMove) {
+  for (const bool is_over : {false, true}) {
+    for (const size_t datagrams : {100, 6}) {
+      Arcade arcade;
+      const Flow flow = arcade.open(1, one_client(kUdp)).at(0);
+      arcade.block({{Prefix::everything(true)}});
+      for (const uint32_t ingress : {1, 2, 3}) {
+        arcade.ingress = ingress;
+        EXPECT_EQ(arcade.stream(flow, datagrams, is_over ? 101s : 99s), 0);
+      }
+      arcade.block({});
+      EXPECT_GE(arcade.stream(flow, 10, 1s), is_over ? 9 : 10);  // One may follow the ended flow's route.
+      EXPECT_EQ(arcade.fabric.count(Counter::kOpened), is_over ? 2 : 1);
+      EXPECT_EQ(arcade.fabric.count(Counter::kDropStray), 0);
+      EXPECT_TRUE(is_over || arcade.ended.empty());
+    }
   }
-  arcade.block({});
-  EXPECT_EQ(arcade.stream(flow, 10, 1s), 10);
-  EXPECT_EQ(arcade.fabric.count(Counter::kOpened), 1);
-  EXPECT_THAT(arcade.ended, testing::IsEmpty());
 }
 
 TEST(Blocks, AnIdleTcpConnectionHasItsFiveMinutesToo) {

@@ -355,13 +355,15 @@ TEST(OlderTable, ThatHasTheLastBeatGivesNoFlowAway) {
   }
 }
 
-// Its clients may have been sending there.
-TEST(OlderTable, NorAfterASitesLongSilence) {
-  UnexposedTable host;
-  host.fabric.frozen = {3, 6};
-  host.fabric.run_for(kUdpIdle + 60s);
-  host.send_again();
-  EXPECT_EQ(host.fabric.holds(5) + host.fabric.holds(6), host.elsewhere) << "a second server";
+TEST(OlderTable, DoesSoBesideASilentSiteUntilItsFlowsHaveEnded) {
+  for (const bool have_ended : {false, true}) {
+    UnexposedTable host;
+    host.fabric.frozen = {3, 6};
+    host.fabric.run_for(kUdpIdle + (have_ended ? 5s : -10s));
+    host.send_again();
+    EXPECT_EQ(host.fabric.holds(DoubtedTable::kHost), have_ended ? 0 : host.held);
+    EXPECT_TRUE(!have_ended || host.fabric.holds(5) >= host.held);
+  }
 }
 
 TEST(OlderTable, NorDoesTheNextAgentThoughItHasAWitness) {
@@ -504,6 +506,15 @@ TEST(OlderTable, OfAnEarlierReleaseKeepsNoVoteIfItHasAWitness) {
   host.fabric.crash_agent(DoubtedTable::kHost);
   EXPECT_EQ(host.header().shards, host.fabric.settings.shards);
   EXPECT_EQ(host.header().keeps_udp_votes_s, 0);
+}
+
+// 0.5.1 set the top bit of that time if it had given up idle flows.
+TEST(OlderTable, OfAnEarlierReleaseKeepsNoVoteForThoseFlows) {
+  DoubtedTable host;
+  host.fabric.table(DoubtedTable::kHost)[19] = 0x80;
+  host.fabric.crash_agent(DoubtedTable::kHost);
+  EXPECT_EQ(host.header().keeps_udp_votes_s, 0);
+  EXPECT_TRUE(Agent::holds_nothing(host.fabric.settings, host.fabric.table(DoubtedTable::kHost)));
 }
 
 }  // namespace

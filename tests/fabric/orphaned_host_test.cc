@@ -36,8 +36,7 @@ TEST(AnOrphanedHost, TellsALiveHomeOfItsServersIsns) {
   EXPECT_EQ(probed.size(), fabric.holds(kHost));
 }
 
-// The silent site may only be cut off, and the router may have taken any player there.
-TEST(AnOrphanedHost, EndsIdleUdpFlowsOnlyIfTheirServiceHasATimeOut) {
+TEST(AnOrphanedHost, EndsIdleUdpFlowsOnTime) {
   for (const std::optional<Duration> timeout : {std::optional<Duration>{}, {60s}}) {
     WiredFabric fabric;
     fabric.settings.services.front().udp_timeout = timeout;
@@ -53,9 +52,10 @@ TEST(AnOrphanedHost, EndsIdleUdpFlowsOnlyIfTheirServiceHasATimeOut) {
     const size_t all = open_at(2);
     ASSERT_GT(all, through_its_own);
     fabric.frozen = {kItsForwarder};
-    fabric.run_for(330s);
-    EXPECT_EQ(fabric.holds(kHost), timeout ? 0 : all);
-    EXPECT_EQ(fabric.agent(kHost)->status().holds_by_backend.front(), 0U);
+    fabric.run_for(kUdpIdle - 1s);
+    EXPECT_EQ(fabric.holds(kHost), all);
+    fabric.run_for(5s);
+    EXPECT_EQ(fabric.holds(kHost), 0);
   }
 }
 

@@ -95,6 +95,7 @@ class SmallFabric final : Unplugged {
   std::function<void(Bytes)> on_player_packet = [](Bytes) {};
   std::function<void(uint16_t, Bytes)> on_server_packet = [](uint16_t, Bytes) {};
   std::function<bool(const Flow&)> has_met_closed_port = [](const Flow&) { return false; };
+  std::vector<Flow> unreached;  // For the next agent that asks.
 
  private:
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
@@ -102,6 +103,7 @@ class SmallFabric final : Unplugged {
   void send_to_player(const IpAddress& player, Bytes packet) override;
   void send_to_server(uint16_t backend, Bytes packet) override;
   bool take_no_socket(const Flow& flow) override { return has_met_closed_port(flow); }
+  std::vector<Flow> take_unreached_flows() override { return std::exchange(unreached, {}); }
   void change_membership(const MembershipChange& change) override;
 
   void seat(const NodeInfo& forwarder);

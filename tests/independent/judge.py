@@ -23,6 +23,8 @@ DYING_S = 0.01
 # Where faults overlap, the history cannot tell whose fault a missed deadline is. Nothing may hang, though.
 OVERLAP_GRACE_S = 15
 BRIEF_CRASH_S = 0.3  # Siblings that are all back by then take their own seats.
+UDP_FLOW_S = 300
+STOPPED_S = 130  # From its death, a host is known to have stopped.
 REBUILD_S = 4  # A dark site may have had etcd's leader.
 
 DEATHS = {"site_down", "backend_crash"}
@@ -214,8 +216,17 @@ class Judge:
             wait_s += 1 / rate["uniform"][0]  # A datagram that an outage took waits for the next.
         return MOST_ADDED_S if wait_s + RESEND_AND_PATH_S <= MOST_ADDED_S else wait_s + MOST_ADDED_S
 
+    def has_lapsed(self, attempt: Attempt) -> bool:
+        """Whether it is a UDP flow that had ended when a second server was first handed a datagram."""
+        if len(attempt.visits) < 2 or not self.is_udp(attempt):
+            return False
+        splits = [event.until for event in self.during(attempt) if event.do in CUTS]
+        is_answered = self.groups[attempt.group].get("server_packets_per_s") != 0
+        idle_s = attempt.visits[1].first - max([attempt.visits[0].last, *splits])
+        return not is_answered and idle_s >= UDP_FLOW_S
+
     def one_backend(self, attempt):
-        if len(attempt.visits) > 1:
+        if len(attempt.visits) > 1 and not self.has_lapsed(attempt):
             return "a second game server was handed its packets"
         if attempt.established < math.inf and not attempt.visits:
             return "it was accepted, but by no game server"
@@ -230,7 +241,8 @@ class Judge:
             return "a byte was lost, changed or out of order"
         if attempt.established == math.inf or not attempt.visits or self.is_doomed(attempt):
             return None
-        if attempt.end == "hung" or (attempt.end == "reset" and not self.may_be_reset(attempt)):
+        is_hung = attempt.end == "hung" and not self.has_lapsed(attempt)
+        if is_hung or (attempt.end == "reset" and not self.may_be_reset(attempt)):
             return f"its game server lives, but it ended as {attempt.end}"
         return None
 
@@ -282,13 +294,19 @@ class Judge:
         if any(event.do not in HARMLESS | SLOW_NEWS for event in self.during(attempt)):
             return None
         has_died = any(event.do in DEATHS and event.at < attempt.ended for event in self.record.events)
-        if has_died and self.groups[attempt.group].get("port_reuse"):  # Its tuple may be a dead server's.
+        if has_died and self.may_have_a_dead_servers_tuple(attempt):
             return None
         has_lost_votes = any(event.do == "forwarder_crash" for event in self.record.events)
         may_rebuild = has_died and has_lost_votes and not self.record.plan.exact
         if may_rebuild and not self.ledgers_have_spoken(attempt):  # A rebuild waits for dead hosts.
             return None
         return "refused, though no fault was in force or under 2 s old"
+
+    def may_have_a_dead_servers_tuple(self, attempt: Attempt) -> bool:
+        """Any fault may have begun the wait for a dead host's flows afresh."""
+        faults = [e.until for e in self.record.events if e.do not in HARMLESS and e.at < attempt.ended]
+        is_recent = attempt.first_sent < max(faults) + STOPPED_S + UDP_FLOW_S
+        return bool(self.groups[attempt.group].get("port_reuse")) and is_recent
 
     def ledgers_have_spoken(self, attempt: Attempt) -> bool:
         """Whether each crashed forwarder has long been back with its ledger, and has kept its seats."""

@@ -16,6 +16,7 @@ class Visit:
     incarnation: int
     first: float
     doubled: int = 0  # Datagrams that it was handed again, though the network had not copied them.
+    last: float = math.inf
 
 
 @dataclasses.dataclass
@@ -97,5 +98,6 @@ def read_history(plan, folder):
         )
     for row in sorted(rows(folder / "servers.csv"), key=lambda row: int(row["first_us"])):
         server = (int(row[key]) for key in ("site", "backend", "incarnation"))
-        attempts[row["conn"]].visits.append(Visit(*server, seconds(row["first_us"]), int(row["doubled"])))
+        visit = Visit(*server, seconds(row["first_us"]), int(row["doubled"]), seconds(row["last_us"]))
+        attempts[row["conn"]].visits.append(visit)
     return Record(plan, list(attempts.values()), read_events(plan, rows(folder / "events.csv")))

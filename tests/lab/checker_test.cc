@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "lab/check/judge.h"
 #include "tests/lab/stand_in.h"
 
 namespace ff::lab {
@@ -100,6 +101,64 @@ TEST(Checker, ADeadHostsTcpTupleMayBeRefusedOnlyUntilTheHostHasStartedAgain) {
     EXPECT_EQ(figures[Count::kRefusedNeedlessly] - figures[Count::kRefusedCalm],
               reboots_after ? figures[Count::kRefusedOnDeadTuple] : 0);
   }
+}
+
+// One UDP flow, which its first server last heard at the start.
+struct UdpFlowsEnd : testing::Test {
+  static constexpr Time kStart{1h};
+
+  UdpFlowsEnd() {
+    for (const int site : {0, 1}) record.add_host(site, 0, 1);
+  }
+
+  uint64_t misrouted_after(Duration idle) const {
+    Judge judge(scenario, false);
+    Story story{.ending = Ending::kVanished,
+                .is_udp = true,
+                .first_sent = kStart,
+                .established = kStart,
+                .ended = kStart + idle};
+    for (const ServerId server : {0, 1}) {
+      const Observation seen{.server = server, .packets = 1, .at = kStart + idle * server};
+      add_to_story(story, seen, record);
+      judge.check_server(seen, story, record);
+    }
+    judge.sentence(story, record);
+    return judge.figures()[Count::kMisrouted];
+  }
+  uint64_t needless_refusals_after(Duration wait) const {
+    Judge judge(scenario, false);
+    judge.set_zero(kStart);
+    judge.sentence({.previous_server = 0,
+                    .ending = Ending::kRefused,
+                    .is_udp = true,
+                    .first_sent = kStart + wait,
+                    .ended = kStart + wait},
+                   record);
+    return judge.figures()[Count::kRefusedNeedlessly];
+  }
+
+  Scenario scenario = silent(over_udp(small_scenario()));
+  Record record{scenario.topology};
+};
+
+TEST_F(UdpFlowsEnd, OnceTheirServerHasNeitherHeardNorAnsweredThemForFiveMinutes) {
+  EXPECT_EQ(misrouted_after(300s - 1ms), 1U);
+  EXPECT_EQ(misrouted_after(300s), 0U);
+  scenario.traffic[0].server_packets_per_s = Distribution::constant(1);
+  EXPECT_EQ(misrouted_after(1h), 1U);
+}
+
+TEST_F(UdpFlowsEnd, NotInASplit) {
+  record.end(record.begin({.action = Action::kPartition, .sites = {0}}, kStart), kStart + 100s);
+  EXPECT_EQ(misrouted_after(399s), 1U);
+  EXPECT_EQ(misrouted_after(400s), 0U);
+}
+
+TEST_F(UdpFlowsEnd, FiveMinutesAfterTheirHostIsKnownToHaveStopped) {
+  record.begin({.action = Action::kBackendCrash, .site = 0, .backend = 0}, kStart);
+  EXPECT_EQ(needless_refusals_after(429s), 0U);
+  EXPECT_EQ(needless_refusals_after(430s), 1U);
 }
 
 TEST(Checker, PerfectFabricSurvivesSiteLossWithNoExcuse) {

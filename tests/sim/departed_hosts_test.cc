@@ -34,7 +34,7 @@ struct StaleSite : Stage {
 TEST(DepartedHosts, StayDeadOnceTheyAreForgotten) {
   StaleSite stage;
   stage.reboot_host();
-  stage.expect_it_to_stay_dead(kRetirementWait + 10s);
+  stage.expect_it_to_stay_dead(kUdpIdle + 10s);
   ASSERT_TRUE(stage.world.etcd.latest().retired.empty());
   stage.restart(stage.forwarder(2, 0));
   stage.expect_it_to_stay_dead(1s);
@@ -50,7 +50,7 @@ TEST(DepartedHosts, StayDeadThoughTheirSiteGetsANewMonitor) {
 TEST(DepartedHosts, StayDeadThoughTheirSiteGetsANewMonitorAndTheStaleOneHandsOver) {
   StaleSite stage;
   stage.reboot_host();
-  stage.run_for(kRetirementWait + 10s);
+  stage.run_for(kUdpIdle + 10s);
   stage.restart(stage.forwarder(2, 0));
   stage.fleet.forwarders.front().hand_over();
   stage.expect_it_to_stay_dead(3s);
@@ -86,7 +86,7 @@ TEST(DepartedHosts, AreDeadToASiteThatWasCutOffUntilTheyWereForgotten) {
 TEST(DepartedHosts, StayDeadWhenTheirDarkSiteComesBack) {
   StaleSite stage(/*stale_sites=*/1, /*sites=*/5);
   stage.darken(2);
-  stage.run_for(kRetireAfter + kRetirementWait + 20s);
+  stage.run_for(kRetireAfter + kUdpIdle + 20s);
   ASSERT_TRUE(stage.world.etcd.latest().retired.empty());
   for (Process* process : stage.fleet.processes_of(2)) process->power_on();
   stage.run_for(3s);

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
-#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
@@ -51,19 +50,38 @@ TEST(LongSplits, AnEvenOneEndsNoUdpFlow) {
   EXPECT_EQ(stage.holds(), 0U);
 }
 
-TEST(LongSplits, NorDoesItFreeTheTuplesOfAHostThatHasRebooted) {
+// The flows' time stands still in each, and a flapping link does not keep them for good.
+TEST(LongSplits, ShortOnesCountForNoIdleTime) {
   LongSplit stage;
-  for (Process* host : stage.hosts_of(0)) host->power_off();
-  for (Process* host : stage.hosts_of(0)) host->power_on();
-  stage.run_for(12s);
-  stage.set_split(2, true);
-  stage.run_for(175s);
-  stage.set_split(2, false);
-  stage.run_for(kRetirementWait - 10s);
-  for (const ForwarderProcess& home : stage.fleet.forwarders)
-    EXPECT_EQ(home.forwarder()->status().votes, 48U);
-  stage.run_for(20s);
-  for (const ForwarderProcess& home : stage.fleet.forwarders) EXPECT_EQ(home.forwarder()->status().votes, 0U);
+  stage.players.close_all();
+  for (int splits = 0; splits < 10; ++splits) {
+    stage.set_split(2, true);
+    stage.run_for(10s);
+    stage.set_split(2, false);
+    stage.run_for(10s);
+  }
+  stage.run_for(kUdpIdle - 100s - 4s);
+  EXPECT_EQ(stage.holds(), 48U);
+  stage.run_for(10s);
+  EXPECT_EQ(stage.holds(), 0U);
+}
+
+TEST(LongSplits, ARebootedHostsFlowsEndOnTimeWhateverIsCutOff) {
+  for (const SiteId first_far : {2, 3}) {
+    LongSplit stage;
+    for (Process* host : stage.hosts_of(0)) host->power_off();
+    for (Process* host : stage.hosts_of(0)) host->power_on();
+    stage.run_for(12s);
+    stage.set_split(first_far, true);
+    stage.run_for(175s);
+    if (first_far == 2) stage.set_split(first_far, false);
+    stage.run_for(kUdpIdle - 188s);
+    for (const ForwarderProcess& home : stage.fleet.forwarders)
+      EXPECT_EQ(home.forwarder()->status().votes, 48U);
+    stage.run_for(5s);
+    for (const ForwarderProcess& home : stage.fleet.forwarders)
+      EXPECT_EQ(home.forwarder()->status().votes, 0U);
+  }
 }
 
 TEST(LongSplits, AHandoverDoesNotMakeAShortOneCountAsLong) {
@@ -80,104 +98,25 @@ TEST(LongSplits, AHandoverDoesNotMakeAShortOneCountAsLong) {
   EXPECT_EQ(stage.holds(), 0U);
 }
 
-// The majority cannot tell an isolated site from a dark one.
-TEST(LongSplits, AUdpFlowOutlastsItsClientsStayAtAnIsolatedSite) {
-  for (const bool dark : {true, false}) {
-    LongSplit stage;
-    stage.set_split(3, true);
-    if (dark) stage.darken(3);
-    stage.run_for(kUdpIdle + 30s);
-    EXPECT_EQ(stage.holds(), 48U);
-    stage.players.close_all();
-    dark ? stage.world.etcd.remove_forwarders(3) : stage.set_split(3, false);
-    stage.run_for(kUdpIdle + 30s);
-    EXPECT_EQ(stage.holds(), 0U) << dark;
+// The majority cannot tell an isolated site from a dark one. The clients are there, or have left it.
+TEST(LongSplits, ASilentSiteKeepsNoFlowBeyondItsIdleTime) {
+  for (const std::optional<Duration> timeout : {std::optional<Duration>(), std::optional<Duration>(60s)}) {
+    for (const bool dark : {true, false}) {
+      for (const SiteId last_heard_at : {1, 3}) {
+        SCOPED_TRACE(testing::Message() << timeout.has_value() << dark << int{last_heard_at});
+        LongSplit stage(timeout);
+        stage.stay_at(last_heard_at, 3s);
+        stage.set_split(3, true);
+        if (dark) stage.darken(3);
+        stage.stay_at(3, kUdpIdle - 2s);
+        EXPECT_EQ(stage.holds(), 48U);
+        EXPECT_EQ(stage.connections(), timeout ? 0U : 48U);
+        EXPECT_EQ(stage.votes(), 48U);
+        stage.run_for(5s);
+        EXPECT_EQ(stage.holds() + stage.connections() + stage.votes(), 0U);
+      }
+    }
   }
-}
-
-TEST(LongSplits, ADarkSitesIdleUdpFlowsHoldUpNoDrain) {
-  LongSplit stage;
-  stage.set_split(3, true);
-  stage.darken(3);
-  stage.run_for(kUdpIdle - 10s);
-  EXPECT_EQ(stage.connections(), 48U);
-  stage.run_for(20s);
-  EXPECT_EQ(stage.connections(), 0U);
-}
-
-TEST(LongSplits, NorDoThoseThatHaveLeftIt) {
-  LongSplit stage;
-  stage.darken(3);
-  stage.stay_at(1, 3s);
-  stage.players.close_all();
-  stage.run_for(kUdpIdle + 30s);
-  EXPECT_EQ(stage.connections(), 0U);
-}
-
-TEST(KnownIssueLongSplits, ADarkSiteKeepsNoVoteOfAnEndedFlow) {
-  LongSplit stage;
-  stage.darken(3);
-  stage.stay_at(1, 3s);
-  stage.players.close_all();
-  stage.run_for(kUdpIdle + 30s);
-  expect_known_issue("still kept", [&] { EXPECT_EQ(stage.votes(), 0U) << "still kept"; });
-}
-
-TEST(LongSplits, AShedFlowsVotesStayUntilItsClientCouldHaveBeenHeard) {
-  for (const bool dark : {true, false}) {
-    Plan plan = LongSplit::plan_of(std::nullopt);
-    plan.settings.max_flows = 64;
-    plan.sites.front().hosts = 1;
-    LongSplit stage(plan);
-    stage.connect();
-    stage.connect();
-    stage.stay_at(1, 10s);
-    const size_t opened = stage.holds();
-    stage.set_split(3, true);
-    if (dark) stage.darken(3);
-    stage.players.close_all();
-    stage.run_for(3 * kUdpIdle);
-    ASSERT_LT(stage.holds(), opened);
-    dark ? stage.world.etcd.remove_forwarders(3) : stage.set_split(3, false);
-    stage.run_for(kUdpIdle - 10s);
-    EXPECT_EQ(stage.votes(), opened);
-    stage.run_for(150s);
-    EXPECT_EQ(stage.votes() + stage.holds(), 0U) << dark;
-  }
-}
-
-TEST(LongSplits, ADarkSiteKeepsNoFlowOfAServiceWithATimeOut) {
-  LongSplit stage(60s);
-  stage.darken(3);
-  stage.stay_at(1, 3s);
-  stage.players.close_all();
-  stage.run_for(kUdpIdle + 30s);
-  EXPECT_EQ(stage.holds(), 0U);
-}
-
-TEST(LongSplits, AUdpFlowOutlastsItsClientsMoveToAnIsolatedSite) {
-  LongSplit stage;
-  stage.stay_at(1, 3s);
-  stage.set_split(3, true);
-  stage.stay_at(3, kUdpIdle + 30s);
-  EXPECT_EQ(stage.holds(), 48U);
-  stage.players.close_all();
-  stage.set_split(3, false);
-  stage.run_for(kUdpIdle + 30s);
-  EXPECT_EQ(stage.holds(), 0U);
-}
-
-TEST(LongSplits, ARebootedHostsTuplesStayClosedWhileTheirClientsAreAtAnIsolatedSite) {
-  LongSplit stage;
-  for (Process* host : stage.hosts_of(0)) host->power_off();
-  for (Process* host : stage.hosts_of(0)) host->power_on();
-  stage.run_for(12s);
-  stage.set_split(3, true);
-  stage.run_for(kRetirementWait + 60s);
-  EXPECT_EQ(stage.votes(), 48U);
-  stage.set_split(3, false);
-  stage.run_for(kRetirementWait + 20s);
-  EXPECT_EQ(stage.votes(), 0U);
 }
 
 }  // namespace

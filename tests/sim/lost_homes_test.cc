@@ -68,7 +68,7 @@ TEST(KnownIssueLostHomes, AHostsDeathBesideLostMachinesTurnsNoTcpClientAwayTenSe
   stage.expect_refusals_to_end();
 }
 
-// A SYN that the dead host let in may be resent until then, and its UDP clients may send for longer.
+// A SYN that the dead host let in may be resent until then, and its UDP flows last for longer.
 TEST(LostHomes, TcpOpensAfterThreeMinutesAndNoSooner) {
   for (const bool whole_site : {true, false}) {
     SCOPED_TRACE(whole_site);
@@ -82,7 +82,9 @@ TEST(LostHomes, TcpOpensAfterThreeMinutesAndNoSooner) {
     EXPECT_EQ(stage.newcomers_turned_away(), 0U);
     stage.world.plan.traffic.udp = 1;
     EXPECT_EQ(stage.newcomers_refused(), 48U);
-    stage.run_for(105s);
+    stage.run_for(225s);
+    EXPECT_EQ(stage.newcomers_refused(), 48U);
+    stage.run_for(10s);
     EXPECT_EQ(stage.newcomers_turned_away(), 0U);
     stage.progress.require_open_connections_work();
   }

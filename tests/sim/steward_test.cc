@@ -12,8 +12,8 @@ void expect_forgotten_while_the_leader_keeps_restarting(SiteId site, size_t host
   Stage stage(plan_with({1, 1, 1}));
   const size_t hosts = stage.world.etcd.latest().sites[site].hosts->size();
   stage.fleet.hosts[host].power_off();
-  for (int restarts = 0; restarts < 5; ++restarts) {
-    stage.run_for(60s);
+  for (int restarts = 0; restarts < 7; ++restarts) {
+    stage.run_for(restarts == 6 ? 80s : 60s);
     stage.forwarder(0, 0).crash();
     stage.run_for(restarts * slower_each_time);
     stage.forwarder(0, 0).restart();
@@ -135,11 +135,12 @@ TEST(Steward, AHostThatAnOperatorRetiredIsForgottenInTimeThoughEveryForwarderKee
   const NodeId host = stage.fleet.hosts.front().node().id;
   stage.fleet.hosts.front().power_off();
   stage.world.etcd.apply(RetireHost{host});
-  for (int round = 0; round < 4; ++round) {
+  const Time stops_at = stage.world.now() + kRetireAfter;
+  for (int round = 0; round < 6; ++round) {
     stage.run_for(60s);
     for (Process& forwarder : stage.fleet.forwarders) stage.restart(forwarder);
   }
-  stage.run_for(3s);
+  stage.run_for(stops_at + kUdpIdle - 1s - stage.world.now());
   EXPECT_EQ(stage.world.etcd.latest().retired.size(), 1U);
   stage.run_for(10s);
   EXPECT_TRUE(stage.world.etcd.latest().retired.empty());

@@ -1,4 +1,4 @@
-// When a dead host's UDP tuples open again: after the service's time-out, or once their clients have paused.
+// When a dead host's UDP tuples open again: after the service's time-out, or else a flow's idle time.
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -38,8 +38,7 @@ struct FixedPorts : Stage {
   // The host reboots and lapses, while its clients go on trying.
   void outlast_host() {
     EXPECT_GT(lost.size(), 3U);
-    host.power_off();
-    host.power_on();
+    reboot_host();
     for (int tries = 0; tries < 4; ++tries) {
       run_for(45s);
       EXPECT_EQ(let_back_in(), 0U);
@@ -56,18 +55,29 @@ struct FixedPorts : Stage {
     world.plan.traffic.udp = 1;
     return turned_away;
   }
-  // The rebuild began at most 13 s ago.
-  void expect_a_vigil() {
+  // A rebuild has no record of the host's flows. Its stewards began at most 13 s ago, and know only that the
+  // host has lapsed.
+  void expect_it_to_be_waited_out() {
+    const Time began = world.now();
     EXPECT_EQ(tcp_newcomers_turned_away(), 0U);
     EXPECT_GT(newcomers_refused(), 0U);
-    run_for(130s);
-    EXPECT_EQ(let_back_in(), 0U) << "a second server";
-    run_for(26s);
-    EXPECT_EQ(newcomers_turned_away(), 0U);
-    EXPECT_EQ(let_back_in(), 0U) << "a second server";
-    run_for(170s);
+    expect_to_open(began + kUdpIdle - kRetirementWait);
     EXPECT_TRUE(world.etcd.latest().retired.empty());
+    EXPECT_EQ(newcomers_turned_away(), 0U);
+  }
+  // Not before the flows have ended, and to clients that keep trying.
+  void expect_to_open(std::optional<Time> by = std::nullopt) {
+    const Time ended = stopped_at + kUdpIdle;
+    EXPECT_EQ(let_back_in(), 0U) << "a second server";
+    run_for(ended - 3s - world.now());
+    EXPECT_EQ(let_back_in(), 0U) << "a second server";
+    run_for(by.value_or(ended) + 2s - world.now());
     EXPECT_EQ(let_back_in(), lost.size());
+  }
+  void reboot_host() {
+    host.power_off();
+    host.power_on();
+    stopped_at = world.now();
   }
   void lose_all_memory() {
     for (Process& process : fleet.forwarders) process.power_off();
@@ -81,6 +91,7 @@ struct FixedPorts : Stage {
 
   Process& host = *hosts_of(0).front();
   std::vector<const Connection*> lost;
+  Time stopped_at;
 };
 
 TEST(UdpTimeout, ARebootedHostsTuplesOpenOnceNoPacketOfTheOldFlowsCanCome) {
@@ -96,6 +107,19 @@ TEST(UdpTimeout, ARebootedHostsTuplesOpenOnceNoPacketOfTheOldFlowsCanCome) {
   }
 }
 
+TEST(UdpTimeout, WithNoneTheyOpenJustAFlowsIdleTimeAfterTheHostIsKnownToHaveStopped) {
+  FixedPorts stage(std::nullopt);
+  stage.reboot_host();
+  ASSERT_TRUE(stage.world.timeline.run_until([&] { return !stage.world.etcd.latest().retired.empty(); }, 2s));
+  const Time known_at = stage.world.now();
+  stage.run_for(100s);
+  for (Process& process : stage.fleet.forwarders) static_cast<ForwarderProcess&>(process).hand_over();
+  stage.run_for(known_at + kUdpIdle - 2200ms - stage.world.now());
+  EXPECT_EQ(stage.let_back_in(), 0U);
+  stage.run_for(400ms);
+  EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+}
+
 TEST(UdpTimeout, TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes) {
   FixedPorts stage;
   ASSERT_GT(stage.lost.size(), 3U);
@@ -109,7 +133,7 @@ TEST(UdpTimeout, TuplesThatHaveOpenedStayOpenThoughEveryForwarderCrashes) {
 
 // A try on such a tuple may be the old flow's. The deposits that have the host's votes come late, or
 // are gone.
-TEST(Ledgers, KeepALapsedHostsTuplesClosedWhileTheirClientsSend) {
+TEST(Ledgers, KeepALapsedHostsTuplesClosedUntilTheirFlowsHaveEnded) {
   for (const bool agents_restart : {false, true}) {
     SCOPED_TRACE(agents_restart);
     FixedPorts stage(std::nullopt);
@@ -124,10 +148,10 @@ TEST(Ledgers, KeepALapsedHostsTuplesClosedWhileTheirClientsSend) {
       if (!agents_restart) host.resume();
     }
     stage.run_for(5s);
+    const Time restarted_by = stage.world.now();
     EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
     EXPECT_EQ(stage.newcomers_turned_away(), 0U);
-    stage.run_for(170s);
-    EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+    stage.expect_to_open(restarted_by + kUdpIdle - kRetirementWait);
   }
 }
 
@@ -155,13 +179,12 @@ struct LateLedgers : FixedPorts {
 
 TEST(Ledgers, KeepALapsedHostsTuplesClosedThoughAgentsRestartAndSiblingsComeFirst) {
   LateLedgers stage;
+  const Time restarted_by = stage.world.now();
   EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
   stage.bring_back(1);
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
   stage.run_for(15s);
-  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
-  stage.run_for(170s);
-  EXPECT_EQ(stage.let_back_in(), stage.lost.size());
+  stage.expect_to_open(restarted_by + kUdpIdle - kRetirementWait);
 }
 
 // A holder in between has voted on TCP, and has set its own ledger aside. So no ledger speaks for the seat.
@@ -171,11 +194,13 @@ TEST(Ledgers, ThatAnEarlyVoterHasOutdatedLeaveTheTuplesClosed) {
     stage.crash(0);
     stage.bring_back(first_back);
     stage.bring_back(1 - first_back);
-    stage.expect_a_vigil();
+    stage.expect_it_to_be_waited_out();
   }
 }
 
-TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndOnlyForAVigil) { LateLedgers().expect_a_vigil(); }
+TEST(Ledgers, ThatNeverComeBackHoldUpOnlyUdpAndOnlyUntilItsFlowsHaveEnded) {
+  LateLedgers().expect_it_to_be_waited_out();
+}
 
 TEST(Ledgers, HoldUpNobodyOnceTheyAreAllBack) {
   Stage stage(FixedPorts::plan_of(std::nullopt, /*forwarders=*/2));
@@ -223,25 +248,24 @@ TEST(ALapsedHost, KeepsItsTuplesClosedThoughAgentsRestartAndLedgersAreLate) {
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
-TEST(ALapsedHost, KeepsItsTuplesClosedThoughEveryNodeLosesItsMemoryAndOpensThemAfterAPause) {
+TEST(ALapsedHost, KeepsItsTuplesClosedThoughEveryNodeLosesItsMemory) {
   FixedPorts stage(std::nullopt);
   stage.outlast_host();
   stage.lose_all_memory();
-  stage.run_for(130s);
+  stage.run_for(60s);
   EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
   stage.lose_all_memory();
-  stage.expect_a_vigil();
+  stage.expect_it_to_be_waited_out();
   stage.lose_all_memory();
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
-// The stewards run on, and their wait ends while the clients pause.
-TEST(ALapsedHost, IsNotForgottenWhileARebuildListens) {
+// The stewards hand their wait on.
+TEST(ALapsedHost, IsForgottenOnTimeWhileARebuildWaitsForIt) {
   Plan plan = FixedPorts::plan_of(std::nullopt, /*forwarders=*/1);
   plan.ledgers = false;
   FixedPorts stage(plan);
-  stage.host.power_off();
-  stage.host.power_on();
+  stage.reboot_host();
   stage.run_for(120s);
   EXPECT_EQ(stage.let_back_in(), 0U);
   for (Process& process : stage.fleet.hosts) process.crash();
@@ -252,30 +276,30 @@ TEST(ALapsedHost, IsNotForgottenWhileARebuildListens) {
   stage.restart(stage.forwarder(0, 0));
   stage.run_for(100s);
   EXPECT_TRUE(stage.has_only_lapsed());
-  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
+  stage.expect_to_open();
 }
 
-TEST(ALapsedHost, HasAVigilThatOutlastsTheOtherHomesRestarts) {
+TEST(ALapsedHost, HoldsUpARebuildNoLongerForTheOtherHomesRestarts) {
   FixedPorts stage(std::nullopt);
   stage.outlast_host();
   stage.lose_all_memory();
+  const Time restarted_by = stage.world.now();
   for (int restarts = 0; restarts < 3; ++restarts) {
-    stage.run_for(40s);
+    stage.run_for(20s);
     EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
     stage.restart(stage.forwarder(2, 0));
   }
-  stage.run_for(16s);
+  stage.expect_to_open(restarted_by - 12s + kUdpIdle - kRetirementWait);
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
-  EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
 }
 
 TEST(ALapsedHost, HoldsUpNoRebuildForAServiceWithATimeout) {
   Plan plan = FixedPorts::plan_of(kUdpClientTimeout, /*forwarders=*/1);
-  Service endless = plan.settings.services.front();
-  endless.name = "endless";
-  endless.ports = {{1, 1}};
-  endless.udp_timeout.reset();
-  plan.settings.services.push_back(endless);
+  Service untimed = plan.settings.services.front();
+  untimed.name = "untimed";
+  untimed.ports = {{1, 1}};
+  untimed.udp_timeout.reset();
+  plan.settings.services.push_back(untimed);
   FixedPorts stage(plan);
   stage.host.power_off();
   stage.host.power_on();
@@ -289,55 +313,25 @@ TEST(ALapsedHost, HoldsUpNoRebuildForAServiceWithATimeout) {
   EXPECT_EQ(stage.newcomers_turned_away(), 0U);
 }
 
-TEST(ALapsedHost, OpensEachTupleWhoseClientHasPausedAndCostsNoWrite) {
+TEST(ALapsedHost, CostsOneMoreWrite) {
   FixedPorts stage(std::nullopt);
   stage.outlast_host();
-  const Revision before = stage.world.etcd.latest().revision;
-  const std::vector paused(stage.lost.begin() + 1, stage.lost.end());
-  stage.lost.resize(1);
-  for (int tries = 0; tries < 3; ++tries) {
-    stage.run_for(100s);
-    EXPECT_EQ(stage.let_back_in(), 0U);
-  }
-  EXPECT_EQ(stage.world.etcd.latest().revision, before);
-  stage.lost = paused;
-  EXPECT_EQ(stage.let_back_in(), paused.size());
+  const auto before = static_cast<uint32_t>(stage.world.etcd.latest().revision);
+  stage.expect_to_open();
+  EXPECT_TRUE(stage.world.etcd.latest().retired.empty());
+  EXPECT_EQ(stage.world.etcd.latest().revision, Revision{before + 1});
 }
 
-TEST(ALapsedHost, KeepsNoOtherHostFromBeingForgotten) {
+TEST(ALapsedHost, HasAWaitOfItsOwn) {
   FixedPorts stage(std::nullopt);
   stage.outlast_host();
   stage.players.close_all();
+  const NodeId second = stage.hosts_of(1).front()->node().id;
   stage.hosts_of(1).front()->power_off();
   stage.hosts_of(1).front()->power_on();
-  for (int tries = 0; tries < 4; ++tries) {
-    stage.run_for(45s);
-    EXPECT_EQ(stage.let_back_in(), 0U);
-  }
-  EXPECT_TRUE(stage.has_only_lapsed());
-}
-
-// The ledgers of 0.4.0 may have the tuples of a host that its etcd had no room to name.
-TEST(ALapsedHost, AnswersForTheLedgersVotesOfAHostThatWasForgottenTooSoon) {
-  FixedPorts stage(std::nullopt);
-  Process& named = *stage.hosts_of(1).front();
-  const std::array ids{stage.host.node().id, named.node().id};
-  named.power_off();
-  named.power_on();
-  stage.host.power_off();
-  stage.host.power_on();
-  stage.run_for(5s);
-  for (Process& process : stage.fleet.forwarders) process.crash();
-  for (Process& process : stage.fleet.hosts) stage.restart(process);
-  stage.world.etcd.request(0, ForgetHost{ids[0]});
-  stage.world.etcd.request(0, ForgetHost{ids[1], /*only_lapses=*/true});
-  stage.run_for(1s);
-  for (Process& process : stage.fleet.forwarders) process.restart();
-  for (int tries = 0; tries < 3; ++tries) {
-    stage.run_for(100s);
-    EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
-  }
-  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  stage.expect_to_open();
+  ASSERT_EQ(stage.world.etcd.latest().retired.size(), 1U);
+  EXPECT_EQ(stage.world.etcd.latest().retired.front().host, second);
 }
 
 // One forwarder is away from before a host's death until that is forgotten, and comes back beside a dark
@@ -351,11 +345,7 @@ struct OldLedger : FixedPorts {
     host.power_on();
   }
 
-  // No tuple lapses while its client may be at a silent site.
-  void let_its_tuples_lapse() {
-    world.etcd.remove_forwarders(1);
-    run_for(180s);
-  }
+  void let_its_tuples_lapse() { run_for(kUdpIdle + 5s); }
 
   size_t served_after_its_return() {
     forwarder(1, 0).restart();
@@ -374,7 +364,7 @@ TEST(Ledgers, CloseNoTupleThatHadLapsed) {
   }
 }
 
-TEST(Ledgers, ThatAreOldOpenNoTupleWhoseClientStillSends) {
+TEST(Ledgers, ThatAreOldOpenNoTupleWhoseFlowHasNotEnded) {
   OldLedger stage(/*is_kept=*/true);
   for (int tries = 0; tries < 4; ++tries) {
     stage.run_for(45s);
@@ -385,7 +375,7 @@ TEST(Ledgers, ThatAreOldOpenNoTupleWhoseClientStillSends) {
   EXPECT_EQ(stage.let_back_in(), 0U) << "a second server";
 }
 
-// The ledger does not show whether their clients have gone on sending, but the host has been forgotten.
+// The ledger does not show that their flows have ended, but the host has been forgotten.
 TEST(Ledgers, CloseNoTupleThatHadLapsedThoughTheOtherHomeRestartsToo) {
   OldLedger stage(/*is_kept=*/true);
   stage.let_its_tuples_lapse();

@@ -18,7 +18,19 @@ namespace {
 
 constexpr Duration kWithinASite = 100us;
 constexpr Duration kPatience = 60s;
-constexpr size_t kMostHolds = 1 << 17;  // The simulator's tables are not sparse files.
+
+// The simulator's tables are not sparse files. So a host's has only twice its share of the UDP flows, which
+// stay for minutes.
+size_t most_holds(const Scenario& scenario, const Layout& layout) {
+  constexpr size_t kFewest = 1 << 17;
+  double flows = 0;
+  for (const TrafficGroup& group : scenario.traffic) {
+    if (group.protocol == TrafficGroup::Protocol::kUdp)
+      flows += group.new_per_s * std::min(scenario.duration_ms, lab::to_ms(kUdpIdle)) / 1000;
+  }
+  const auto hosts = static_cast<size_t>(std::ranges::count(layout.nodes, Role::kAgent, &NodePlace::role));
+  return std::max(kFewest, 2 * static_cast<size_t>(flows) / hosts);
+}
 
 // The nodes' settings come from the files that a drill writes.
 sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
@@ -42,7 +54,7 @@ sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
   sim::Plan plan{.settings = settings_of(Role::kForwarder),
                  .spare_sites = static_cast<size_t>(topology.spare_sites),
                  .routes_outlast_pauses = true};  // The drill's router takes them away itself.
-  plan.host_settings.emplace(settings_of(Role::kAgent)).max_flows = kMostHolds;
+  plan.host_settings.emplace(settings_of(Role::kAgent)).max_flows = most_holds(scenario, layout);
   plan.sites.assign(topology.sites,
                     {.forwarders = 0, .hosts = 0, .delay_to = std::vector(topology.sites, kWithinASite)});
   return plan;

@@ -40,6 +40,13 @@ def test_a_flood_does_not_fill_a_small_site(tmp_path: Path) -> None:
     assert figures["connections"]["refused"] <= 30  # So many come while the router follows the loss.
 
 
+def test_udp_flows_leave_the_tables_beside_a_dark_site(tmp_path: Path) -> None:
+    figures = run("udp-beside-a-dark-site", tmp_path)
+    assert figures["connections"]["refused_calm"] == 0
+    flows_freed = figures["counters"]["forwarders"]["freed_votes"]["released"] / 3
+    assert 100 * 70 <= flows_freed <= 100 * 80  # Those of the first 75 s.
+
+
 def test_a_full_table_makes_no_open_connection_late(tmp_path: Path) -> None:
     demand_deadlines("full-home", tmp_path)
 

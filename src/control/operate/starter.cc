@@ -30,7 +30,7 @@ addresses = {addresses}
 protocols = ["tcp", "udp"]
 ports = ["7777"]
 # Set this only if every UDP client that has heard nothing for so long has given up its session. Without it, a
-# client that keeps its port is refused after its server has gone, until it pauses.
+# client that keeps its port is refused for five minutes after its server has gone.
 # udp_timeout_ms = 60000
 
 # This node.

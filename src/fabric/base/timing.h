@@ -29,11 +29,11 @@ constexpr Duration kLongestHitch = 600ms;
 
 // The fabric's own choices.
 constexpr Duration kBeat = 50ms;
-constexpr Duration kFloorLag = 2s;  // How old a ballot may be at the gate.
-constexpr Duration kMargin = 5s;    // Covers a packet's whole time in the fabric.
-constexpr Duration kUdpIdle = 300s;
-constexpr Duration kFenceAfter = 90s;        // A host that is out of touch this long stops for good...
-constexpr Duration kRetireAfter = 120s;      // ...well before it is retired for silence.
+constexpr Duration kFloorLag = 2s;       // How old a ballot may be at the gate.
+constexpr Duration kMargin = 5s;         // Covers a packet's whole time in the fabric.
+constexpr Duration kUdpIdle = 300s;      // A UDP flow ends once its server has neither heard nor answered it.
+constexpr Duration kFenceAfter = 90s;    // A host that is out of touch this long stops for good...
+constexpr Duration kRetireAfter = 120s;  // ...well before it is retired for silence.
 constexpr Duration kReportVouchesFor = 10s;  // An older one does not show that a site is in touch.
 static_assert(kFenceAfter + kReportVouchesFor < kRetireAfter);
 
@@ -101,6 +101,7 @@ constexpr Duration kSynAnsweredWithin = kClientRetriesAfter + kDeadline;  // Fro
 constexpr Duration kMovedPacketLasts = 2 * kDeadline;                     // At other forwarders.
 constexpr Duration kCaseLasts = kAnswerDue + 3 * kClientAnswersEvery;
 constexpr Duration kRetirementWait = kSpan + kLinger + kMargin;
+static_assert(kRetirementWait <= kUdpIdle);
 constexpr Duration kAdmitsFor = 10s;  // A host takes new tuples for so long after it was last in touch.
 // From the asking for a lease in etcd. It counts as a touch that is too old for the gate to admit anything.
 constexpr Duration kLeaseLasts = kFenceAfter - kAdmitsFor;

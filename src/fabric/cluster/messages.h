@@ -70,7 +70,6 @@ struct Beat {
   Hearing hearing;
   bool weightless;   // A service is closed only for its weights of 0, and serves the ports that are claimed.
   uint32_t tenures;  // The sum of digest_of_tenure() for the seats in which a forwarder has caught up.
-  uint64_t sought;   // The retired hosts whose UDP clients it hears: see fabric/cluster/host_filter.h.
   EtcdRevision claims;    // How far a forwarder has read them.
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
@@ -134,8 +133,6 @@ struct Report {  // From monitor to monitor.
   Revision voting;          // Its site's seating, if those sums show that every seat has caught up.
   LinkLosses links;
   uint32_t tenures;     // The total of those sums, if one of its forwarders has read further in etcd.
-  uint64_t sought;      // As in the beats of its site's forwarders, all together.
-  bool speaks_for_all;  // Those include one from every seat's holder, which has caught up.
   EtcdRevision claims;  // The lowest among its site's forwarders.
   Revision staffed;     // Its site's forwarders have been the same from here up to `covers`.
   ServiceVersions services;

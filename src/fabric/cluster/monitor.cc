@@ -1,6 +1,5 @@
 #include "fabric/cluster/monitor.h"
 
-#include "fabric/cluster/host_filter.h"
 #include "fabric/cluster/member.h"
 #include "fabric/cluster/roster.h"
 #include "fabric/cluster/service_reports.h"
@@ -281,21 +280,6 @@ size_t Monitor::sites_hearing_us(const ReportsBySite& reports) const {
       [&](SiteId site) { return std::ranges::any_of(reports[site], hears_us); });
 }
 
-bool Monitor::is_abandoned(const Retirement& retirement) const {
-  SiteSet silent;
-  const auto count = [&](SiteId site, const msg::Report& report) {
-    const Revision seating = node_.peers.membership()->sites[site].seating->revision;
-    if (report.speaks_for_all && report.voting >= seating && report.known >= retirement.at) silent.add(site);
-    return may_hold(report.sought, retirement.host);
-  };
-  const bool is_sought =
-      count(node_.self.site, report_) || std::ranges::any_of(colleagues_, [&](const auto& one) {
-        return one.second.is_fresh(node_.clocks) && count(one.second.site, one.second.report);
-      });
-  return !is_sought && Panel::of(node_.settings.roll().sites).has_majority_in(silent) &&
-         node_.peers.membership()->panels->each_has_majority_in(silent);
-}
-
 void Monitor::follow_membership() {
   const Membership& membership = *node_.peers.membership();
   if (std::exchange(followed_, membership.revision) != membership.revision) {
@@ -338,8 +322,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
   report.roll = node_.peers.roll_call();
   report.whole = watched_.whole_up_to(followed_);
   report.links = survey_.losses();
-  report.speaks_for_all = watched_.all_seats_vote();
-  if (report.speaks_for_all) report.voting = watched_.seating_revision();
+  if (watched_.all_seats_vote()) report.voting = watched_.seating_revision();
   report.claims = node_.peers.membership()->claims.read_to();
   report.services = {node_.services.ready(), node_.settings.service_change.version};
   const bool others_are_strained = node_.clocks.awake() - strained_elsewhere_at_ < 2 * kDeadAfter;

@@ -26,8 +26,6 @@ class Monitor {
   void resign() { last_beat_at_ = {}; }
 
   bool active() const { return node_.clocks.awake() - last_beat_at_ < kDeadAfter; }
-  // Rule 10: every home of a quorum of sites knows the host's tuples, and no home has lately heard one.
-  bool is_abandoned(const Retirement& retirement) const;
 
   void serialize(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, forwarders_, staffed_, watched_, colleagues_, sites_,

@@ -95,14 +95,15 @@ void RetirementWaits::time_retirements() {
   const Time now = node_.clocks.awake();
   std::map<NodeId, Time> known;
   for (const Retirement& retirement : membership.retired) {
-    if (retirement.may_run_at || retirement.has_lapsed) continue;
+    if (retirement.may_run_at) continue;
     const SiteSet knowing = SiteSet::first(node_.settings.sites).where([&](SiteId site) {
       return node_.peers.site(site).view.known >= retirement.at;
     });
     if ((Panel::of(node_.settings.roll().sites).has_majority_in(knowing) &&
          membership.panels->each_has_majority_in(knowing)) ||
         known_retired_since_.contains(retirement.host)) {
-      known[retirement.host] = known_retired_since_.try_emplace(retirement.host, now).first->second;
+      const Time at_latest = now - stopped_for_at_least(retirement);
+      known[retirement.host] = known_retired_since_.try_emplace(retirement.host, at_latest).first->second;
     }
   }
   known_retired_since_ = std::move(known);
@@ -129,7 +130,7 @@ void RetirementWaits::on_get_waits(Peer& from, const msg::GetWaits& question) {
   if (timing_since_) time_dismissals();
   msg::Waits answer{.asked = question.sent, .roll = timed_roll_};
   const auto add = [&](NodeId host, msg::WaitFor end, Time since, Lease lease = {}) {
-    const Duration waited = std::min(node_.clocks.awake() - since, kRetireAfter + kRetirementWait);
+    const Duration waited = std::min(node_.clocks.awake() - since, kUdpIdle);
     answer.waits.push_back({host, end, static_cast<uint32_t>(waited / 1ms), lease.turns});
     if (answer.waits.size() < kWaitsInAMessage) return;
     node_.transport.send(from, answer);
@@ -183,17 +184,14 @@ void RetirementWaits::retire_and_forget(bool leads_fabric) {
     if ((is_fenced || has_successor(retirement)) && writes++ < kWritesPerSecond)
       ports_.change_membership(RetireHost{.host = retirement.host, .has_stopped = true, .roll = timed_roll_});
   }
+  const Duration remembered = has_untimed_flows(node_.settings.services) ? kUdpIdle : kRetirementWait;
   for (const Retirement& retirement : node_.peers.membership()->retired) {
     const auto known = known_retired_since_.find(retirement.host);
     const bool lapses = known != known_retired_since_.end() && now - known->second >= kRetirementWait;
-    if ((lapses || (retirement.has_lapsed && may_forget(retirement))) && writes++ < kWritesPerSecond)
-      ports_.change_membership(ForgetHost{retirement.host, /*only_lapses=*/!may_forget(retirement)});
+    const bool forgets = lapses && now - known->second >= remembered;
+    if ((forgets || (lapses && !retirement.has_lapsed)) && writes++ < kWritesPerSecond)
+      ports_.change_membership(ForgetHost{retirement.host, /*only_lapses=*/!forgets});
   }
-}
-
-// No wait outlasts a UDP client that ignores its errors. Only the homes can say that none is left.
-bool RetirementWaits::may_forget(const Retirement& retirement) const {
-  return !has_endless_flows(node_.settings.services) || monitor_.is_abandoned(retirement);
 }
 
 }  // namespace ff

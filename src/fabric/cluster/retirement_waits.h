@@ -5,14 +5,13 @@
 
 #include <map>
 
-#include "fabric/cluster/monitor.h"
+#include "fabric/node.h"
 
 namespace ff {
 
 class RetirementWaits {
  public:
-  RetirementWaits(Node& node, const Monitor& monitor, ForwarderPorts& ports)
-      : node_(node), monitor_(monitor), ports_(ports) {}
+  RetirementWaits(Node& node, ForwarderPorts& ports) : node_(node), ports_(ports) {}
 
   // This forwarder can no longer tell who is silent.
   void stop();
@@ -47,10 +46,8 @@ class RetirementWaits {
   bool has_successor(const Retirement& retirement) const;
   void time_retirements();
   void ask_for_waits();
-  bool may_forget(const Retirement& retirement) const;
 
   Node& node_;
-  const Monitor& monitor_;
   ForwarderPorts& ports_;
   std::optional<Time> timing_since_;
   Revision timed_roll_ = Revision::kNone;

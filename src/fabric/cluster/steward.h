@@ -79,7 +79,7 @@ class Steward {
   Asked roll_asked_;
   size_t registered_ = 0;
   Time last_arrival_{};
-  RetirementWaits waits_{node_, monitor_, ports_};
+  RetirementWaits waits_{node_, ports_};
 };
 
 }  // namespace ff

@@ -180,10 +180,8 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
                                  .deaf = deaf,
                                  .echoes = echoes,
                                  .relieved = relieved && !beat.host});
-    if (!lives && tenures_.contains(id)) report.speaks_for_all = false;
     if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
     if (lives && !beat.host) {
-      report.sought |= beat.sought;
       report.known = std::min(report.known, beat.known);
       report.claims = std::min(report.claims, beat.claims);
       report.settled = std::min(report.settled, beat.settled);

@@ -1,7 +1,5 @@
 #include "fabric/connection/auditor.h"
 
-#include "fabric/cluster/host_filter.h"
-
 namespace ff {
 namespace {
 
@@ -28,7 +26,7 @@ bool lacks_its_route(const Vote& vote, Ballot now) {
   return vote.hold == HoldId::kNone && (!vote.of_one_round || now >= vote.ballot() + kDeadline);
 }
 
-// A silent host's TCP votes stay as they are until there is news of it. Its UDP clients may yet pause.
+// A silent host's TCP votes stay as they are until there is news of it. Its UDP flows end with time.
 bool needs_next_lap(const Vote& vote, Protocol protocol, bool host_is_silent, Ballot now) {
   return host_is_silent ? protocol != Protocol::kTcp : lacks_its_route(vote, now);
 }
@@ -49,64 +47,41 @@ Auditor::Auditor(Node& node, Votes& votes, const LastHolds& last_holds)
       last_holds_(last_holds),
       sweeper_(node.settings.shards, kAuditLap, kAuditScansPerSecond) {}
 
-// No datagram shows whether it is of the old flow or a new one. Only the operator can say when the old are
-// over.
-void Auditor::on_packet(const Key& key) {
+void Auditor::on_membership(const Membership& membership) {
+  const absl::flat_hash_map<NodeId, Time> before = std::exchange(stopped_at_, {});
+  for (const Retirement& retirement : membership.retired) {
+    if (retirement.may_run_at) continue;  // It may be cut off, and still be answering.
+    const auto known = before.find(retirement.host);
+    stopped_at_[retirement.host] =
+        known != before.end() ? known->second : node_.clocks.awake() - stopped_for_at_least(retirement);
+  }
+}
+
+void Auditor::drop_if_ended(const Key& key) {
   if (key.flow.is_tcp()) return;
-  votes_.table().each(key, [&](const Vote& vote) {
-    if (!node_.peers.has_departed(vote.host) || udp_timeout_of(node_.settings.services, key.flow)) return;
-    heard_at_[key.flow] = node_.now();
-    sought_ |= filter_of(vote.host);
-  });
+  const Vote* vote = votes_.table().find(
+      key, [&](const Vote& one) { return node_.peers.retired(one.host) && may_go(key.flow, one.host); });
+  if (vote != nullptr && votes_.release(key, vote->host, Ballot{UINT64_MAX}))
+    node_.counters.add(Counter::kVoteForgotten);
 }
 
-void Auditor::presume(const Key& key, NodeId host) {
-  if (host == NodeId::kNone || votes_.best(key).hold != HoldId::kNone ||
-      udp_timeout_of(node_.settings.services, key.flow))
-    return;
-  if (heard_at_.size() < votes_.limit(Protocol::kUdp))
-    votes_.merge(key, {.flow = key.flow, .route = {host}, .ballot = node_.clocks.ballot()});
-  on_packet(key);
-}
-
-msg::Listed Auditor::listed(const Flow& flow, const Vote& vote) const {
-  msg::Listed listed = votes_.listed(flow, vote);
-  listed.in_use = may_be_in_use(flow) && node_.peers.has_departed(vote.host);
-  return listed;
-}
-
-bool Auditor::may_be_in_use(const Flow& flow) const {
-  if (flow.is_tcp()) return false;
-  return heard_at_.contains(flow) ||
-         (node_.now() < split_counts_until_ && !udp_timeout_of(node_.settings.services, flow));
-}
-
-// A host that is not known to have stopped may be cut off, and still be answering.
-bool Auditor::may_go(const Flow& flow, NodeId host) {
+// No datagram shows whether it is of the old flow or a new one, so only time frees a UDP tuple.
+bool Auditor::may_go(const Flow& flow, NodeId host) const {
   if (node_.peers.forgotten(host)) return !node_.peers.may_be_missing(host);
-  if (node_.peers.lapsed(host)) return !may_be_in_use(flow);
-  if (flow.is_tcp() || !node_.peers.stopped(host)) return false;
+  if (flow.is_tcp()) return node_.peers.lapsed(host);
+  const auto stopped = stopped_at_.find(host);
+  if (stopped == stopped_at_.end()) return false;
+  const Duration waited = node_.clocks.awake() - stopped->second;
   const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, flow);
-  const Time now = node_.clocks.awake();
-  return timeout && now - retired_by_.try_emplace(host, now).first->second > *timeout + kLinger + kMargin &&
-         node_.services.timeouts_are_agreed();
+  if (!timeout) return waited >= kUdpIdle;
+  return node_.peers.lapsed(host) ||
+         (waited > *timeout + kLinger + kMargin && node_.services.timeouts_are_agreed());
 }
 
 Time Auditor::tick() {
   if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures())
     busy_until_ = node_.now() + kAnswerDue;
-  // A client may be sending at any silent site. But a short split is no worse than a lost packet.
-  const Peers& peers = node_.peers;
-  if (peers.has_quorum() && !peers.misses_a_site()) every_site_seen_at_ = node_.clocks.awake();
-  if (node_.clocks.awake() - every_site_seen_at_ >= kLinger)
-    split_counts_until_ = node_.now() + kRetirementWait;
   return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
-}
-
-void Auditor::begin_lap() {
-  absl::erase_if(retired_by_, [&](const auto& one) { return node_.peers.lapsed(one.first); });
-  absl::erase_if(heard_at_, [&](const auto& one) { return node_.now() - one.second > kRetirementWait; });
-  sought_last_lap_ = std::exchange(sought_, 0);
 }
 
 // How many laps a scan in this one stands for, or 0 if the shard needs none.
@@ -158,7 +133,6 @@ void Auditor::ask_if_due(Peer& host, const auto& flow, Vote& vote, Turns turns) 
 }
 
 size_t Auditor::audit(ShardId shard) {
-  if (shard == 0) begin_lap();
   const size_t scanned = votes_.table().size(shard);
   const Ballot now = node_.clocks.ballot();
   // Each process begins at another turn, or homes that keep restarting would copy the same stale votes from
@@ -178,7 +152,6 @@ size_t Auditor::audit(ShardId shard) {
       return false;
     }
     const bool silent = host != nullptr ? !node_.peers.alive(*host) : node_.peers.retired(vote.host);
-    if (silent && may_be_in_use(flow.unpack())) sought_ |= filter_of(vote.host);
     inactive += static_cast<size_t>(silent || (vote.finished && flow.protocol == Protocol::kTcp));
     udp += static_cast<size_t>(!silent && flow.protocol != Protocol::kTcp);
     looks_again |= host == nullptr || needs_next_lap(vote, flow.protocol, silent, now);

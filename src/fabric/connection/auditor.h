@@ -1,6 +1,5 @@
 // Rule 6: asks the hosts about old or disputed votes, in case a release was lost. The answer is a route or a
-// release. It also drops a retired host's votes once its clients must have gone. A UDP client that goes on
-// sending keeps its vote, and keeps the host from being forgotten.
+// release. It also drops a stopped host's votes once their connections have ended (rule 10).
 //
 // No floor would release a vote whose ballot lies in the future, and it would pass for later than its tuple's
 // next connection. So such a ballot is lowered, once every round that the vote may stand for is over.
@@ -17,19 +16,12 @@ class Auditor {
  public:
   Auditor(Node& node, Votes& votes, const LastHolds& last_holds);
 
-  // A packet of the tuple has come to some ingress, or may have.
-  void on_packet(const Key& key);
-  // The same, for a tuple that the retired host may have had, though nothing has a record of that.
-  void presume(const Key& key, NodeId host);
+  void on_membership(const Membership& membership);
+  // A UDP client that keeps its port need not wait for the audit's next lap.
+  void drop_if_ended(const Key& key);
   Time tick();
 
-  msg::Listed listed(const Flow& flow, const Vote& vote) const;
-  // The retired hosts with a vote that may be in use: see fabric/cluster/host_filter.h.
-  uint64_t sought_hosts() const { return sought_ | sought_last_lap_; }
-
-  void serialize(Archive& archive) {
-    archive(retired_by_, heard_at_, sought_, sought_last_lap_, every_site_seen_at_, split_counts_until_);
-  }
+  void serialize(Archive& archive) { archive(stopped_at_); }
 
  private:
   struct Scan {
@@ -49,10 +41,8 @@ class Auditor {
   // Both return their work, in votes looked at.
   size_t audit(ShardId shard);
   size_t redate(ShardId shard);
-  void begin_lap();
   uint32_t take_turns(ShardId shard, uint32_t turn);
-  bool may_be_in_use(const Flow& flow) const;
-  bool may_go(const Flow& flow, NodeId host);
+  bool may_go(const Flow& flow, NodeId host) const;
 
   Node& node_;
   Votes& votes_;
@@ -61,13 +51,9 @@ class Auditor {
   uint64_t failures_seen_ = 0;
   Time busy_until_{};
   std::vector<Scan> scans_{node_.settings.shards};  // The last of each shard.
-  absl::flat_hash_map<NodeId, Time> retired_by_;    // When it was first seen to be, on the awake clock.
-  absl::flat_hash_map<Flow, Time> heard_at_;        // The UDP tuples of retired hosts that are still in use.
-  uint64_t sought_ = 0;                             // In this lap of the audit.
-  uint64_t sought_last_lap_ = 0;
-  std::vector<Time> redated_at_{node_.settings.shards};  // On the awake clock.
-  Time every_site_seen_at_ = node_.clocks.awake();
-  Time split_counts_until_{};  // Any client may have been sending on the other side.
+  // These times are on the awake clock.
+  absl::flat_hash_map<NodeId, Time> stopped_at_;  // At the latest.
+  std::vector<Time> redated_at_{node_.settings.shards};
 };
 
 }  // namespace ff

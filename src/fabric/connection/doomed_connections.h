@@ -9,7 +9,12 @@ namespace ff {
 class DoomedConnections {
  public:
   explicit DoomedConnections(const GateParts& parts)
-      : node_(parts.node), table_(parts.table), lent_(parts.lent), backends_(parts.backends), moved_(parts) {
+      : node_(parts.node),
+        table_(parts.table),
+        lent_(parts.lent),
+        ended_flows_(parts.ended_flows),
+        backends_(parts.backends),
+        moved_(parts) {
     node_.services.set_host({redirects_, std::bind_front(&DoomedConnections::end_udp_flows, this)});
   }
 
@@ -57,13 +62,15 @@ class DoomedConnections {
 
   bool is_live(const Hold& hold) const {
     if (hold.id == HoldId::kNone) return false;
-    if (!hold.flow.is_tcp()) return !hold.has_lost_server() && !hold.is_at_closed_port();
+    if (!hold.flow.is_tcp())
+      return !hold.has_lost_server() && !hold.is_at_closed_port() && !ended_flows_.has_timed_out(hold);
     return hold.open() || (hold.connecting() && to_seconds(node_.now()) < hold.heard_at + kAfterLastPacket);
   }
 
   Node& node_;
   HoldTable& table_;
   LentHolds& lent_;
+  const EndedFlows& ended_flows_;
   const Backends& backends_;
   MovedHolds moved_;
   const ServiceHarms::Redirects redirects_ = std::bind_front(&Backends::redirects, &backends_);

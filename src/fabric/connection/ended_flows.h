@@ -27,7 +27,7 @@ class EndedFlows {
   }
 
   // Many clients ignore errors, so one that still sends to a closed port may be in its old session. Only the
-  // operator can say when that is over.
+  // operator can say that it is over before the flow's idle time is.
   void end_if_given_up(Hold& hold) const {
     if (!hold.is_at_closed_port()) return;
     if (const std::optional<Duration> timeout = timeout_of(hold)) hold.end_if_given_up(*timeout);
@@ -60,6 +60,13 @@ class EndedFlows {
     tell(hold);
   }
 
+  // By the operator's word its client has left, though the tuple keeps its server.
+  bool has_timed_out(const Hold& hold) const {
+    const std::optional<Duration> timeout = timeout_of(hold);
+    const Time last_at{std::max(hold.heard_at, hold.udp.replied_at)};
+    return timeout && node_.now() > last_at + *timeout + kLinger + kMargin;
+  }
+
  private:
   // A session may have begun under an earlier and longer one.
   std::optional<Duration> timeout_of(const Hold& hold) const {
@@ -78,7 +85,7 @@ class EndedFlows {
   }
 
   bool may_be_over(const Hold& hold, Time in_use_at) const {
-    if (hold.ended(to_seconds(node_.now()))) return true;
+    if (to_seconds(node_.now()) > hold.keep_until) return true;
     const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, hold.flow);
     const Time closed_by = hold.is_at_closed_port() ? Time{hold.udp_closes_at} : Time::max();
     return timeout && node_.now() >= std::min(closed_by, in_use_at + kLinger) + *timeout;

@@ -11,8 +11,7 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   follow_blocks();
   view.tick(fresh_view);
   tcp.brake.tick();
-  kept_votes.tick(node.now(), view.quorum_in_sight(), view.has_lately_missed_a_site());
-  shed_flows.tick(view.has_long_missed_a_site());
+  kept_votes.tick(node.now(), view.quorum_in_sight());
   const bool lends = host_is_sound && !tcp.brake.is_on();
   lent.tick(lends ? std::min(node.now() + kKernelLease, table.header().fenced_at) : Time{});
   delivery.delivered().tick();

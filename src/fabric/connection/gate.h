@@ -12,8 +12,8 @@ struct Gate {
       : node(agent),
         ports(outside),
         table(holds),
-        kept_votes(table.header(), last_beat, shed_flows),
-        listing(node, table, lent, deposits, kept_votes, shed_flows) {
+        kept_votes(table.header(), last_beat),
+        listing(node, table, lent, deposits, kept_votes) {
     lent.find_holds_with([this](const Flow& flow) { return table.find(node.hasher.key(flow)); });
   }
 
@@ -35,14 +35,13 @@ struct Gate {
   HoldTable& table;
   std::shared_ptr<const Blocks> recalled_blocks;
   LentHolds lent{node, ports.kernel_holds()};
-  ShedFlows shed_flows{node, table.header()};
   KeptVotes kept_votes;
   HostView view{node};
   HomeNotices homes{node, table, view, kept_votes};
   TcpRepair tcp{node, ports, table, lent};
   EndedFlows ended_flows{node, table, lent};
   Backends backends;
-  const GateParts parts{node, ports, table, lent, homes, tcp, ended_flows, shed_flows, backends};
+  const GateParts parts{node, ports, table, lent, homes, tcp, ended_flows, backends};
   GateListing listing;
   GateExpiry expiry{parts, view};
   GateDelivery delivery{parts, expiry};

@@ -41,7 +41,6 @@ GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const
       lent_(parts.lent),
       homes_(parts.homes),
       tcp_(parts.tcp),
-      shed_flows_(parts.shed_flows),
       view_(view),
       listing_(listing),
       delivery_(delivery),
@@ -65,11 +64,13 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   }
   if (is_new) {
-    hold = finds_place(admit, key, packet.seq) ? begin_hold(admit, key, packet) : nullptr;
+    hold = finds_place(admit, key, packet.seq) ? begin_hold(key, packet) : nullptr;
     if (hold == nullptr) return;
     first_admits_[static_cast<uint32_t>(hold->id)] = static_cast<uint32_t>(name_of(admit, *hold));
-    if (admit.may_be_old && listing_.may_lack_flows() && !backends_.has_one_server(hold->backend))
+    if (admit.may_be_old && listing_.doubted_for() > 0s && !backends_.has_one_server(hold->backend)) {
       hold->lose_server();
+      hold->keep_until = to_seconds(node_.now()) + listing_.doubted_for();
+    }
   } else if (!hold->has_seen_syn(packet.seq) && must_leave(*hold)) {
     return refuse(key, packet.seq, Counter::kRefusedNoBackend);
   }
@@ -93,7 +94,6 @@ void GateAdmission::announce_udp_flow(const msg::Admit& admit, const Hold& hold)
 
 bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet,
                                const Hold* hold) {
-  if (hold == nullptr) shed_flows_.on_client(key);
   const bool is_blocked = node_.rules.blocks(key.flow);
   if (!is_blocked && !limits_.refuses(packet, hold))
     return hold != nullptr && delivery_.turns_away_stranger(*hold, packet);
@@ -180,8 +180,7 @@ std::optional<uint16_t> GateAdmission::choose_backend(const Key& key, ServiceId 
   return asked == usual || !backends_.is_claimed({service, key.flow.service.port}) ? asked : std::nullopt;
 }
 
-Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const Packet& packet) {
-  if (admit.may_be_old && shed_flows_.may_have(key.flow)) return begin_closed_hold(key);
+Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
   const std::optional<ServiceId> service = node_.services.admitting(key.flow);
   std::optional<uint16_t> backend = service ? choose_backend(key, *service, packet) : std::nullopt;
   if (backend && key.flow.is_tcp() &&
@@ -204,23 +203,6 @@ Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const P
     return nullptr;
   }
   if (!key.flow.is_tcp()) node_.counters.add(Counter::kOpened);
-  return hold;
-}
-
-// It reaches no server, so a drained backend will do. The hold keeps the votes for as long as the client
-// sends.
-Hold* GateAdmission::begin_closed_hold(const Key& key) {
-  const std::optional<ServiceId> service = node_.services.find(key.flow);
-  const uint16_t backend = service ? backends_.of_rank(*service, 0).value_or(0) : 0;
-  Hold* hold = has_storage() ? table_.add(key, backend, to_seconds(node_.now() + kUdpIdle)) : nullptr;
-  if (hold == nullptr) {
-    refuse(key, 0, Counter::kRefusedTableFull);
-    return nullptr;
-  }
-  hold->lose_server();
-  // No server will ever confirm it, and it must take no new flow's place.
-  table_.note_confirmed(*hold);
-  hold->attempt = Hold::Attempt::kNone;
   return hold;
 }
 

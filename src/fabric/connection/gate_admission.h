@@ -30,8 +30,7 @@ class GateAdmission {
   // With this part of the repeaters' share, from 0 to 1.
   bool has_place(const Flow& flow, double of_repeaters);
   // Both return null if the client has been refused.
-  Hold* begin_closed_hold(const Key& key);
-  Hold* begin_hold(const msg::Admit& admit, const Key& key, const Packet& packet);
+  Hold* begin_hold(const Key& key, const Packet& packet);
   std::optional<uint16_t> choose_backend(const Key& key, ServiceId service, const Packet& packet) const;
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
   void announce_udp_flow(const msg::Admit& admit, const Hold& hold);
@@ -44,7 +43,6 @@ class GateAdmission {
   LentHolds& lent_;
   HomeNotices& homes_;
   TcpRepair& tcp_;
-  ShedFlows& shed_flows_;
   const HostView& view_;
   const GateListing& listing_;
   GateDelivery& delivery_;

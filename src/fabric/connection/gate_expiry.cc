@@ -1,9 +1,7 @@
 #include "fabric/connection/gate_expiry.h"
 
 #include "fabric/base/invariant.h"
-#include "fabric/base/shares.h"
 #include "fabric/cluster/affinity.h"
-#include "fabric/connection/gate_limits.h"
 
 namespace ff {
 namespace {
@@ -12,23 +10,14 @@ constexpr Duration kSweepLap = 1s;
 constexpr int64_t kScansPerSecond = 2'000'000;
 constexpr size_t kShortestDatagram = 28;
 
+constexpr Seconds kUntilRepaid{5};  // From a split to the lap that gives the flows its time back.
 constexpr Seconds kQuietAfterLeast{2};
 constexpr Seconds kQuietAfterMost{20};
 constexpr Seconds kHandshakeTakes{4};  // A server has sent its SYN-ACK three times by then.
 
-bool is_overdue(const Hold& hold, Seconds now) {
-  return !hold.flow.is_tcp() &&
-         now > std::max({hold.heard_at, hold.udp.replied_at, hold.udp.excused_at}) + kUdpIdle;
-}
-
-// One that only a lookup or a short split keeps will soon end by itself.
-bool may_be_shed(const Hold& hold, Seconds now) {
-  return is_overdue(hold, now) && hold.keep_until > now + kAfterLastPacket;
-}
-
 }  // namespace
 
-GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
+GateExpiry::GateExpiry(const GateParts& parts, HostView& view)
     : node_(parts.node),
       ports_(parts.ports),
       table_(parts.table),
@@ -36,7 +25,6 @@ GateExpiry::GateExpiry(const GateParts& parts, const HostView& view)
       homes_(parts.homes),
       tcp_(parts.tcp),
       ended_flows_(parts.ended_flows),
-      shed_flows_(parts.shed_flows),
       backends_(parts.backends),
       view_(view),
       sweeper_(node_.settings.shards, kSweepLap, kScansPerSecond) {}
@@ -58,12 +46,16 @@ Time GateExpiry::tick() {
 
 // The records are swept in the order in which they lie, a stripe at a time.
 size_t GateExpiry::sweep(size_t stripe) {
+  if (stripe == 0) {
+    visit_due();  // Those of the last lap.
+    owed_in_this_lap_ = view_.take_time_without_quorum();
+  }
   const std::span<Hold> records = table_.records();
   const size_t first = records.size() * stripe / node_.settings.shards;
   const size_t end = records.size() * (stripe + 1) / node_.settings.shards;
   if (first == end) return 0;
   visit_at_.resize(records.size());
-  is_overdue_.resize(records.size());
+  has_timed_out_.resize(records.size());
   is_half_open_.resize(records.size());
   const Seconds now = to_seconds(node_.now());
   const bool visits_all =
@@ -83,15 +75,13 @@ void GateExpiry::visit_due() {
     if (hold.id == HoldId::kNone) continue;
     visit(hold, now);
     visit_at_[table_.record_of(hold)] = VisitTime(now + rest_of(hold, now));
-    if (!hold.ended(now)) {
-      if (may_be_shed(hold, now) && must_make_room(hold)) shed(hold, now);
-      continue;
-    }
+    if (!hold.ended(now)) continue;
     table_.prefetch_place(node_.hasher.key(hold.flow).hash);
     ended_.push_back(&hold);
   }
   for (Hold* hold : ended_) {
-    if (hold->id != HoldId::kNone) hold->is_at_closed_port() ? let_go_early(*hold) : let_go(*hold);
+    if (hold->id == HoldId::kNone) continue;
+    hold->is_at_closed_port() || node_.rules.blocks(hold->flow) ? let_go_early(*hold) : let_go(*hold);
   }
   due_.clear();
   ended_.clear();
@@ -123,51 +113,24 @@ void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
   ended_flows_.tell_if_owed(hold);
   tell_if_quiet(hold, now);
   count_unsent_error(hold, now);
+  hold.renew_if_heard(now);
   ended_flows_.end_if_given_up(hold);
   keep_through_split(hold, now);
-  keep_through_block(hold);
-  count_as_overdue(hold, is_overdue(hold, now));
+  count_as_timed_out(hold, ended_flows_.has_timed_out(hold));
 }
 
-void GateExpiry::count_as_overdue(const Hold& hold, bool is_overdue) {
+void GateExpiry::count_as_timed_out(const Hold& hold, bool is_so) {
   const size_t record = table_.record_of(hold);
-  if (record >= is_overdue_.size() || is_overdue_[record] == is_overdue) return;
-  is_overdue_[record] = is_overdue;
-  is_overdue ? ++overdue_by_backend_[hold.backend] : --overdue_by_backend_[hold.backend];
+  if (record >= has_timed_out_.size() || has_timed_out_[record] == is_so) return;
+  has_timed_out_[record] = is_so;
+  is_so ? ++timed_out_by_backend_[hold.backend] : --timed_out_by_backend_[hold.backend];
 }
 
 std::vector<size_t> GateExpiry::holds_by_backend() const {
   std::vector<size_t> holds(backends_.count());
   for (size_t backend = 0; backend < holds.size(); ++backend)
-    holds[backend] = table_.sizes_by_backend()[backend] - overdue_by_backend_[backend];
+    holds[backend] = table_.sizes_by_backend()[backend] - timed_out_by_backend_[backend];
   return holds;
-}
-
-// Overdue holds get half of each bound that could refuse a new flow. Those that came through the silent site
-// are the likeliest to be in use, and grow no more, so they always stay. So do blocked ones, whose block may
-// outlast the silence.
-bool GateExpiry::must_make_room(const Hold& hold) const {
-  if (!view_.quorum_in_sight() || !view_.has_lately_missed_a_site() ||
-      view_.has_lately_missed(hold.via_site) || udp_timeout_of(node_.settings.services, hold.flow) ||
-      node_.rules.blocks(hold.flow))
-    return false;
-  const std::optional<ServiceId> service = node_.services.find(hold.flow);
-  const double share = service ? node_.settings.services[*service].limits.table_share : 1;
-  const auto used = static_cast<double>(table_.size());
-  const auto most = static_cast<double>(node_.settings.max_flows);
-  const auto unconfirmed = static_cast<double>(table_.unconfirmed(hold.flow));
-  if (service && share != 1 &&
-      2 * static_cast<double>(holds_of_service(table_, backends_, *service)) > most * share)
-    return true;
-  return 2 * used > most ||
-         (hold.unconfirmed() && 2 * unconfirmed > (most - used + unconfirmed) * kCommonShare);
-}
-
-void GateExpiry::shed(Hold& hold, Seconds now) {
-  lent_.take_back(hold);
-  if (!may_be_shed(hold, now)) return;  // A last packet has just kept it.
-  shed_flows_.add(node_.hasher.key(hold.flow));
-  let_go(hold);
 }
 
 void GateExpiry::end_on_removed_address(Hold& hold) {
@@ -178,22 +141,14 @@ void GateExpiry::end_on_removed_address(Hold& hold) {
   hold.lose_server();
 }
 
-// A short split is no worse than a lost packet, and must not
-// keep every ended flow for minutes.
+// A flow's idle time passes only with a quorum in sight. A long split begins it again, since its client may
+// need time to come back. A short one only stops it, or a flapping link would keep every ended flow.
 void GateExpiry::keep_through_split(Hold& hold, Seconds now) const {
-  const std::optional<Duration> length = view_.cut_off_for(hold);
-  if (!length) return;
-  const Seconds span = *length >= kLinger ? std::chrono::duration_cast<Seconds>(kUdpIdle) : kAfterLastPacket;
-  hold.keep_until = std::max(hold.keep_until, now + span);
-  if (view_.has_long_missed_a_quorum()) hold.udp.excused_at = now;
-}
-
-// The forwarders pass only a few of the blocked clients' datagrams, and a flood may leave this one none. But
-// a block must still free the table of that flood's own flows, which never got past their first datagrams.
-void GateExpiry::keep_through_block(Hold& hold) const {
-  if (!node_.rules.blocks(hold.flow) || udp_timeout_of(node_.settings.services, hold.flow)) return;
-  if (hold.unconfirmed() && hold.heard_at == hold.udp.first_heard_at) return;
-  hold.keep_until = std::max(hold.keep_until, to_seconds(node_.now() + kUdpIdle));
+  const Seconds afresh = now + kAfterLastDatagram;
+  hold.keep_until = std::min(hold.keep_until + owed_in_this_lap_, std::max(hold.keep_until, afresh));
+  if (view_.quorum_in_sight()) return;
+  hold.keep_until =
+      std::max(hold.keep_until, view_.without_quorum_for() >= kLinger ? afresh : now + kUntilRepaid);
 }
 
 // The homes may have been told by an earlier agent.
@@ -246,10 +201,13 @@ void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
 
 void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
   closed_ports_.on_error(flow.service, node_.now());
-  if (hold == nullptr) return;
-  // At once, since the client's next datagram would renew the hold.
-  ended_flows_.end_if_given_up(*hold);
-  if (hold->ended(to_seconds(node_.now()))) let_go_early(*hold);
+  if (hold != nullptr) end_if_over(*hold);
+}
+
+// At once after an error, since the client's next datagram may be heard.
+void GateExpiry::end_if_over(Hold& hold) {
+  ended_flows_.end_if_given_up(hold);
+  if (hold.ended(to_seconds(node_.now()))) let_go_early(hold);
 }
 
 void GateExpiry::erase(const Key& key, Hold& hold) {
@@ -257,7 +215,7 @@ void GateExpiry::erase(const Key& key, Hold& hold) {
   lent_.take_back(hold);
   visit_at_.resize(table_.records().size());
   visit_at_[table_.record_of(hold)] = {};
-  count_as_overdue(hold, false);
+  count_as_timed_out(hold, false);
   table_.erase(key, hold);
 }
 
@@ -285,14 +243,20 @@ void GateExpiry::abort(Hold& hold) {
   table_.add(key, ended.backend, last_copy_by, ended.server_number);
 }
 
-// A UDP flow keeps its hold, or a client that goes on sending would reach another server.
+// A UDP flow keeps its hold as at a closed port, or a client that goes on sending would reach another server.
 void GateExpiry::end_dropped(bool host_is_in_order) {
   const auto end = [this](Hold& hold) { abort(hold); };
   for (const Flow& flow : ports_.take_unreached_flows()) {
     Hold* hold = host_is_in_order ? table_.find(node_.hasher.key(flow)) : nullptr;
     if (hold == nullptr) continue;
-    flow.is_tcp() ? tcp_.deaf_servers.on_dropped(*hold, end)
-                  : node_.notifier.refuse(flow, 0, Counter::kRefusedUnanswered);
+    if (flow.is_tcp()) {
+      tcp_.deaf_servers.on_dropped(*hold, end);
+      continue;
+    }
+    node_.notifier.refuse(flow, 0, Counter::kRefusedUnanswered);
+    lent_.take_back(*hold);
+    hold->on_no_socket(to_seconds(node_.now()));
+    end_if_over(*hold);
   }
   tcp_.deaf_servers.tick(host_is_in_order && !ports_.loses_packets_unseen(), end);
 }

@@ -13,7 +13,7 @@ namespace ff {
 
 class GateExpiry {
  public:
-  GateExpiry(const GateParts& parts, const HostView& view);
+  GateExpiry(const GateParts& parts, HostView& view);
 
   Time tick();
 
@@ -34,7 +34,7 @@ class GateExpiry {
   void abort_all();
   // Whether that hold has lately ended while its route was in use. The packets that come by it are no strays.
   bool has_ended_early(HoldId id) { return id != HoldId::kNone && closed_[static_cast<uint32_t>(id)] == id; }
-  // Without the overdue ones: idle UDP flows, which would have ended but for a silent site.
+  // Without the UDP flows whose clients have timed out.
   std::vector<size_t> holds_by_backend() const;
 
  private:
@@ -62,14 +62,12 @@ class GateExpiry {
   void sweep_udp(Hold& hold, Seconds now);
   void end_on_removed_address(Hold& hold);
   void keep_through_split(Hold& hold, Seconds now) const;
-  void keep_through_block(Hold& hold) const;
-  void count_as_overdue(const Hold& hold, bool is_overdue);
-  bool must_make_room(const Hold& hold) const;
-  void shed(Hold& hold, Seconds now);
+  void count_as_timed_out(const Hold& hold, bool is_so);
   void tell_if_half_open(const Hold& hold, Seconds now);
   void tell_if_quiet(Hold& hold, Seconds now);
   void count_unsent_error(Hold& hold, Seconds now);
   bool may_be_given_away(const Flow& flow) const;
+  void end_if_over(Hold& hold);
   void erase(const Key& key, Hold& hold);
   void let_go(Hold& hold);
   void let_go_early(Hold& hold);
@@ -81,14 +79,13 @@ class GateExpiry {
   HomeNotices& homes_;
   TcpRepair& tcp_;
   EndedFlows& ended_flows_;
-  ShedFlows& shed_flows_;
   const Backends& backends_;
-  const HostView& view_;
+  HostView& view_;
   Sweeper sweeper_;
   std::vector<VisitTime> visit_at_;  // By record, like the next two.
   std::vector<bool> is_half_open_;   // As far as the homes have been told.
-  std::vector<bool> is_overdue_;
-  std::vector<size_t> overdue_by_backend_ = std::vector<size_t>(kMaxBackendsPerHost);
+  std::vector<bool> has_timed_out_;
+  std::vector<size_t> timed_out_by_backend_ = std::vector<size_t>(kMaxBackendsPerHost);
   TokenBucket half_open_notices_{20'000, 2'000};  // A flood's holds lie together.
   std::vector<Hold*> due_;
   std::vector<Hold*> ended_;
@@ -96,6 +93,7 @@ class GateExpiry {
   RemovedAddresses removed_{node_};
   ClosedPorts closed_ports_;
   ZeroedArray<HoldId, size_t{1} << 16> closed_;
+  Seconds owed_in_this_lap_{};  // To each UDP flow, for the time that had no quorum in sight.
   Time ticked_at_{};
   Time sweep_from_{};
 };

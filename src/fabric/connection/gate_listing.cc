@@ -32,12 +32,12 @@ void GateListing::on_query(Peer& from, const msg::Query& query) {
       if (may_deny) node_.transport.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
       return;
     }
-    if (query.asker != msg::Asker::kHome) hold->on_lookup(to_seconds(node_.now()));
+    const bool is_blocked_udp = !query.flow.is_tcp() && node_.rules.blocks(query.flow);
+    if (query.asker != msg::Asker::kHome && !is_blocked_udp) hold->on_lookup(to_seconds(node_.now()));
     node_.transport.send(
         from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns(), hold->is_quiet_udp()});
     return;
   }
-  if (query.asker != msg::Asker::kHome) shed_flows_.on_client(key);
   if (may_deny && bars_.heed(from, query.flow, query.bar_ms)) {
     // Until the gate opens, the votes for our id may be another host's.
     const Ballot releases =

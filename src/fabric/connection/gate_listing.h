@@ -14,13 +14,8 @@ namespace ff {
 class GateListing {
  public:
   GateListing(Node& node, HoldTable& table, const LentHolds& lent, const Deposits& deposits,
-              const KeptVotes& kept_votes, ShedFlows& shed_flows)
-      : node_(node),
-        table_(table),
-        lent_(lent),
-        deposits_(deposits),
-        kept_votes_(kept_votes),
-        shed_flows_(shed_flows) {}
+              const KeptVotes& kept_votes)
+      : node_(node), table_(table), lent_(lent), deposits_(deposits), kept_votes_(kept_votes) {}
 
   void on_query(Peer& from, const msg::Query& query);
   void on_yield(Peer& from, const msg::Yield& yield);
@@ -32,7 +27,8 @@ class GateListing {
 
   Time tick();
   void serialize(Archive& archive) { archive(bars_); }
-  bool may_lack_flows() const { return kept_votes_.are_kept(); }
+  // For so long the table may lack flows that have not ended.
+  Seconds doubted_for() const { return Seconds{kept_votes_.seconds_left()}; }
 
  private:
   Ballot floor() const;
@@ -43,7 +39,6 @@ class GateListing {
   const LentHolds& lent_;
   const Deposits& deposits_;
   const KeptVotes& kept_votes_;
-  ShedFlows& shed_flows_;
   Bars bars_{node_};
   Yields yields_{node_, table_.header()};
   PageServer pages_{node_};

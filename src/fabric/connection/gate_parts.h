@@ -16,7 +16,6 @@ struct GateParts {
   HomeNotices& homes;
   TcpRepair& tcp;
   EndedFlows& ended_flows;
-  ShedFlows& shed_flows;
   Backends& backends;
 };
 

@@ -15,8 +15,8 @@ Home::Home(Node& node, LedgerMemory* ledger)
     : node_(node),
       seats_(node, [this](ShardId shard, Seat before) { on_seats_changed(shard, before); }),
       votes_(node.hasher, node.clocks, node.settings.max_flows, node.settings.max_udp_flows),
-      vote_log_(node, seats_, votes_, ledger, [this](const Key& key) { auditor_.on_packet(key); }),
-      transfers_(node, seats_, votes_, vote_log_, forgotten_),
+      vote_log_(node, seats_, votes_, ledger),
+      transfers_(node, seats_, votes_, vote_log_),
       route_fetch_(node, seats_, transfers_),
       pages_(node),
       auditor_(node, votes_, last_holds_) {}
@@ -36,20 +36,16 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
   const bool agreed = seats_.agree(from, key.shard, propose.epoch);
   if (!seats_.mine(key.shard)) return;
   if (!seats_.votes(key.shard)) return stamp(from, propose.ballot);
-  if (!key.flow.is_tcp()) auditor_.presume(key, transfers_.waits_out(key.shard));
+  auditor_.drop_if_ended(key);
   if (node_.peers.find(propose.host) == nullptr) {
     if (node_.peers.retired(propose.host)) return;
     node_.ask_about(propose.host, from);
   }
   if (objects_for_claim(from, key, propose)) return;
-  if (!key.flow.is_tcp() && forgotten_.is_in_use() && votes_.best_vote(key) == nullptr &&
-      forgotten_.may_include(propose))
-    return node_.transport.send(from, msg::Deny{propose.id, NodeId::kNone});
   const Votes::Outcome outcome =
       votes_.vote(key, propose, [this](NodeId rival) { return node_.peers.stopped(rival); });
   overflowed_ |= !outcome.granted && outcome.rival == NodeId::kNone;
   if (outcome.rival != NodeId::kNone) {
-    auditor_.on_packet(key);
     // A rival is one at any epoch. If its release was lost, that comes again now, and the next try wins.
     const Vote& rival = *votes_.find(key, outcome.rival);
     const bool is_racing = rival.hold == HoldId::kNone && node_.clocks.ballot() < rival.ballot() + kDeadline;
@@ -171,7 +167,6 @@ void Home::make_room_for_shard(const msg::Page& page) {
 void Home::on_page(Peer& from, const msg::Page& page) {
   if (!transfers_.in_progress(page.shard) && !route_fetch_.inherits(page.shard)) return;
   make_room_for_shard(page);
-  if (!from.is_host && page.cover.doubted_s > 0 && !transfers_.caught_up(page.shard)) forgotten_.note_some();
   const bool wants_only_routes = transfers_.only_refreshes(page.shard);
   for (const msg::Listed& listed : page.entries) {
     // It may be stale, and its host cannot release it. At enough homes it would block the tuple.
@@ -179,10 +174,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
     const bool would_block = !listed.flow.is_tcp() || !node_.peers.stopped(host);
     if (wants_only_routes && would_block && node_.peers.health(host) == Health::kDead) continue;
     const Key key = node_.hasher.key(listed.flow);
-    const bool is_news = votes_.merge(key, listed);
-    // A deposit or a ledger does not say which clients still send, so all of them may.
-    if (listed.in_use || from.is_host || (page.id & kOfALedger) != 0) auditor_.on_packet(key);
-    if (!is_news) continue;
+    if (!votes_.merge(key, listed)) continue;
     node_.ask_about(listed.route.host, from);
     if (listed.route.hold != HoldId::kNone) waiters_.tell(listed.flow, listed.route);
   }
@@ -191,6 +183,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
 
 void Home::on_membership(const Membership& membership) {
   limits_.on_membership(membership);
+  auditor_.on_membership(membership);
   seats_.on_membership(membership);
   transfers_.on_membership();
   route_fetch_.on_membership(membership);
@@ -214,8 +207,6 @@ void Home::on_absent(const Peer& host, const msg::Absent& absent) {
 
 void Home::on_read(Peer& from, const msg::Read& read, Channel channel) {
   const Key key = node_.hasher.key(read.flow);
-  if (!key.flow.is_tcp()) auditor_.presume(key, transfers_.waits_out(key.shard));
-  auditor_.on_packet(key);
   if (!bars_.heed(from, key.flow, read.bar_ms)) return;
   const bool wide = read.epoch != Revision::kNone;
   if (wide && route_fetch_.inherits(key.shard)) return pass_on_fetched(from, key);
@@ -231,6 +222,7 @@ bool Home::is_witness(ShardId shard) const {
 }
 
 msg::Votes Home::hint(const Peer& ingress, const Key& key) {
+  auditor_.drop_if_ended(key);
   msg::Votes answer{.sure = complete(key.shard), .behind = !transfers_.is_settled(key.shard)};
   votes_.table().each(key, [&](const Vote& vote) {
     answer.votes.push_back(vote.route());
@@ -296,11 +288,10 @@ void Home::on_sole_copy(Peer& from, const msg::Copy& copy, Revision line) {
 
 bool Home::list(const msg::Copy& copy, msg::Page& whole) {
   if (seats_.epoch(copy.shard) != copy.epoch) return false;
-  if (forgotten_.any()) whole.cover.doubted_s = msg::kWhileASiteIsSilent;
   if ((copy.id & kOfALedger) != 0) return vote_log_.lend(copy.shard, whole.entries);
   if (!transfers_.caught_up(copy.shard) && !transfers_.sole_witness().keeps_votes(copy.shard)) return false;
   votes_.table().scan(copy.shard, [&](const auto& flow, const Vote& vote) {
-    whole.entries.push_back(auditor_.listed(flow.unpack(), vote));
+    whole.entries.push_back(votes_.listed(flow.unpack(), vote));
   });
   return true;
 }
@@ -308,7 +299,6 @@ bool Home::list(const msg::Copy& copy, msg::Page& whole) {
 void Home::tick() {
   waiters_.tick();
   bars_.tick();
-  forgotten_.tick();
   last_holds_.tick();
   notice_absence();
 }

@@ -51,7 +51,6 @@ class Home {
   bool is_half_open(const Flow& flow, Route route) {
     return half_open_.has_any() && half_open_.has(node_.hasher.key(flow), route);
   }
-  uint64_t sought_hosts() const { return auditor_.sought_hosts(); }
 
   Seats& seats() { return seats_; }
   Votes& votes() { return votes_; }
@@ -64,7 +63,7 @@ class Home {
   // All but the votes' table, which a VoteCopier has carried before.
   void serialize(Archive& archive) {
     archive(votes_, seats_, vote_log_, transfers_, depositor_, auditor_, waiters_, bars_, overflowed_,
-            cut_off_, in_touch_at_, woke_at_, must_reach_, forgotten_, last_holds_);
+            cut_off_, in_touch_at_, woke_at_, must_reach_, last_holds_);
   }
 
  private:
@@ -94,7 +93,6 @@ class Home {
   Seats seats_;
   Votes votes_;
   VoteLog vote_log_;
-  ForgottenFlows forgotten_{node_};
   Transfers transfers_;
   RouteFetch route_fetch_;
   PageServer pages_;

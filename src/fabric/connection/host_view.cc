@@ -5,16 +5,9 @@ namespace ff {
 void HostView::tick(bool fresh_view) {
   has_fresh_view_ = fresh_view;
   quorum_in_sight_ = fresh_view ? node_.peers.has_quorum() : far_sites_.are_a_quorum();
-  if (quorum_in_sight_) quorum_seen_at_ = node_.clocks.awake();
-  // A site that is cut off looks like a dark one, and the router may have left any client there.
-  every_site_in_sight_ =
-      quorum_in_sight_ && !node_.peers.misses_a_site([&](SiteId site) { return sees(site); });
-  for (SiteId site = 0; !every_site_in_sight_ && site < node_.settings.sites; ++site) {
-    if (sees(site)) seen_at_[site] = node_.clocks.awake();
-    if (node_.clocks.awake() - std::max(seen_at_[site], every_site_seen_at_) >= kLinger)
-      missed_until_[site] = node_.clocks.awake() + kUdpIdle;
-  }
-  if (every_site_in_sight_) every_site_seen_at_ = node_.clocks.awake();
+  const Duration step = node_.clocks.awake() - std::exchange(ticked_at_, node_.clocks.awake());
+  if (quorum_in_sight_) quorum_seen_at_ = ticked_at_;
+  if (!quorum_in_sight_) missed_ += step;
   if (std::exchange(near_version_, node_.peers.version()) == node_.peers.version()) return;
   const std::shared_ptr<const Seating>& seating = node_.peers.membership()->sites[node_.self.site].seating;
   if (std::exchange(near_seating_, seating) == seating) return;
@@ -48,16 +41,10 @@ Peer* HostView::holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is
   return nullptr;
 }
 
-bool HostView::sees(SiteId site) const {
-  return has_fresh_view_ ? node_.peers.site_alive(site) : far_sites_.answers(site);
-}
-
-// For how long its client may have been sending beyond a cut. Only the operator can say that a silent site
-// has no clients, or that they give up.
-std::optional<Duration> HostView::cut_off_for(const Hold& hold) const {
-  if (every_site_in_sight_) return std::nullopt;
-  if (!udp_timeout_of(node_.settings.services, hold.flow)) return node_.clocks.awake() - every_site_seen_at_;
-  return quorum_in_sight_ ? std::nullopt : std::optional(node_.clocks.awake() - quorum_seen_at_);
+Seconds HostView::take_time_without_quorum() {
+  const auto taken = std::chrono::ceil<Seconds>(std::max(missed_, Duration{}));
+  missed_ -= taken;
+  return taken;
 }
 
 }  // namespace ff

@@ -19,19 +19,13 @@ class HostView {
   bool quorum_in_sight() const { return quorum_in_sight_; }
   // The home that passes this host's routes and releases on to the other sites.
   Peer* spreader(ShardId shard) const;
-  std::optional<Duration> cut_off_for(const Hold& hold) const;
-  bool has_long_missed_a_site() const { return node_.clocks.awake() - every_site_seen_at_ >= kLinger; }
-  bool has_long_missed_a_quorum() const { return node_.clocks.awake() - quorum_seen_at_ >= kLinger; }
-  // For long, and its clients may not have been heard again yet.
-  bool has_lately_missed_a_site() const { return node_.clocks.awake() < std::ranges::max(missed_until_); }
-  bool has_lately_missed(SiteId site) const {
-    return site < missed_until_.size() && node_.clocks.awake() < missed_until_[site];
-  }
+  Duration without_quorum_for() const { return node_.clocks.awake() - quorum_seen_at_; }
+  // The time with no quorum in sight since the last call. It rounds up, and the next call makes up for that.
+  Seconds take_time_without_quorum();
 
-  void serialize(Archive& archive) { archive(quorum_seen_at_, every_site_seen_at_, seen_at_, missed_until_); }
+  void serialize(Archive& archive) { archive(quorum_seen_at_, ticked_at_, missed_); }
 
  private:
-  bool sees(SiteId site) const;
   // In the first site from our own on that has such a one.
   Peer* holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is_fit) const;
 
@@ -43,11 +37,9 @@ class HostView {
   uint64_t near_version_ = 0;
   bool has_fresh_view_ = true;
   bool quorum_in_sight_ = false;
-  bool every_site_in_sight_ = false;
   Time quorum_seen_at_ = node_.clocks.awake();
-  Time every_site_seen_at_ = quorum_seen_at_;
-  std::array<Time, kMaxSites> seen_at_{};  // While another was not.
-  std::array<Time, kMaxSites> missed_until_{};
+  Time ticked_at_ = quorum_seen_at_;
+  Duration missed_{};
 };
 
 }  // namespace ff

@@ -19,8 +19,7 @@ struct Fragment {  // To the forwarder that joins this packet's pieces.
   Ballot received;
   Bytes packet;
 };
-constexpr uint32_t kStranded = 1;  // As a UDP round's `isn`: see fabric/recovery/stranded_clients.h.
-struct Open {                      // Asks the local home to run a round.
+struct Open {  // Asks the local home to run a round.
   uint64_t id;
   Flow flow;
   uint32_t isn;

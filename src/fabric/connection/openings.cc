@@ -110,8 +110,7 @@ void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time si
   if (admission_.guard().sheds_new_udp_flow(key.flow, backlog.packets().size())) return;
   const Time received = backlog.front().received;
   const bool repeated = backlog.packets().size() > 1 || admission_.was_turned_away(key);
-  if (const Answer answer{stranded_.mark_for(key.flow), received, received + kDeadline, repeated};
-      has_room(key, answer)) {
+  if (const Answer answer{0, received, received + kDeadline, repeated}; has_room(key, answer)) {
     begin(key, std::move(backlog), answer, looked_up).since = since;
   } else {
     failure.why = msg::Refusal::kBusy;
@@ -342,7 +341,6 @@ void Openings::pass_to_another_site(Opening& opening) {
   if (std::exchange(opening.pass_at, Time::max()) == Time::max()) return;
   if (!node_.settings.takes(Shortcut::kPassedOpenings)) return;
   if (opening.chosen || !node_.peers.has_quorum() || !node_.load.may_resend()) return;
-  if (!opening.key.flow.is_tcp() && opening.answer.isn == msg::kStranded) return;  // Only we know that.
   Peer* nearest = nullptr;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     if (site == node_.self.site || !seats_.alive(opening.key.shard, site)) continue;
@@ -482,7 +480,6 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
 Time Openings::tick() {
   admission_.tick();
   answers_.tick();
-  stranded_.tick();
   left_.tick(node_.now());
   const Time starts_due =
       std::min({challenge_some(), start_some(), check_last_tries(), second_copies_.tick()});
@@ -490,7 +487,7 @@ Time Openings::tick() {
 }
 
 void Openings::serialize(Archive& archive) {
-  archive(admission_, answers_, second_copies_, stranded_);
+  archive(admission_, answers_, second_copies_);
   openings_.serialize(archive, [&](Opening& opening) {
     opening.backlog.serialize(archive, budget_);
     archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,

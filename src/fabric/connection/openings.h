@@ -60,7 +60,6 @@ class Openings {
   void on_no_place(const msg::NoPlace& no_place);
   void on_confirmed(const Key& key);
 
-  StrandedClients& stranded() { return stranded_; }
   SecondCopies& second_copies() { return second_copies_; }
   AdmissionControl& admission() { return admission_; }
   Time tick();
@@ -136,7 +135,6 @@ class Openings {
   };
   std::deque<LastTry> last_tries_;
   FirstTries left_;
-  StrandedClients stranded_{node_};
   SlowRunners slow_runners_{node_};
   AnswerTimer answers_;
   AdmissionControl admission_;

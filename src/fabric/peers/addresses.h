@@ -44,9 +44,9 @@ class Addresses {
   const std::deque<std::pair<NodeId, Revision>>& departures() const { return departures_; }
   // Retired, and sure to serve nobody behind a cut.
   bool stopped(NodeId id) const;
-  // Stopped for so long that its votes may go, but for those of UDP clients that still send.
+  // Stopped for so long that its votes may go, but for those of UDP flows with no `udp_timeout`.
   bool lapsed(NodeId id) const;
-  // No such client is left either.
+  // Those flows have ended too.
   bool forgotten(NodeId id) const;
   MissingHosts& missing_hosts() { return missing_; }
   // Its tombstone was seen to go, or no other home hears it.
@@ -81,6 +81,11 @@ class Addresses {
   mutable MissingHosts missing_;
   Revision newest_revision_ = Revision::kNone;
 };
+
+// What a process that first reads this tombstone may count as waited already.
+constexpr Duration stopped_for_at_least(const Retirement& retirement) {
+  return retirement.has_lapsed ? kRetirementWait : Duration{};
+}
 
 // Calls `visit(const NodeInfo&)` for the site's forwarders, seated or registered, and for its hosts.
 template <typename Visit>

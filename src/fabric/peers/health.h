@@ -49,20 +49,6 @@ class PeerHealth {
   Duration site_trouble(SiteId site) const { return clocks_.awake() - sites_[site].troubled_since; }
   size_t sites_alive() const;  // Of the roll.
   bool has_quorum() const { return sites_alive() >= settings_.roll().majority(); }
-  // Whether some site that is not heard may have clients. One with no forwarder has been retired.
-  template <typename IsHeard>
-  bool misses_a_site(IsHeard is_heard) const {
-    const Membership* membership = addresses_.membership();
-    for (SiteId site = 0; site < settings_.sites; ++site) {
-      if (!is_heard(site) &&
-          (membership == nullptr ? settings_.roll().has(site) : !membership->sites[site].forwarders->empty()))
-        return true;
-    }
-    return false;
-  }
-  bool misses_a_site() const {
-    return misses_a_site([this](SiteId site) { return site_alive(site); });
-  }
 
   // What we hear for ourselves overrules the monitors.
   Health health(const Peer& peer) const {

@@ -30,14 +30,12 @@ struct Listed {
   bool any_isn;  // The host may have had any SYN of the tuple, and not only those with `isn` and these:
   std::vector<uint32_t> earlier_isns;
   bool superseded;
-  bool in_use;  // Its host is retired, and its UDP client still sends.
 };
 struct Cover {                // The entries include all the votes that a home had for `hosts`, as a deposit.
   Revision held_at;           // A seating of the home's site in which it held the seat.
   std::vector<NodeId> hosts;  // Only in the page that begins at 0, like the next.
   uint16_t doubted_s;         // So long the agent's table may lack flows: see fabric/recovery/kept_votes.h.
 };
-constexpr uint16_t kWhileASiteIsSilent = 301;  // As `doubted_s`. Earlier releases take it for seconds.
 struct Page {
   uint64_t id;
   ShardId shard;

@@ -17,12 +17,11 @@ void Transfers::Source::receive(const msg::Page& page) {
   slow = false;
 }
 
-Transfers::Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log, ForgottenFlows& forgotten)
+Transfers::Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log)
     : node_(node),
       seats_(seats),
       votes_(votes),
       vote_log_(vote_log),
-      forgotten_(forgotten),
       sole_witness_(node, seats),
       former_holders_(node.settings.shards),
       standings_(node.settings.shards),
@@ -50,7 +49,6 @@ void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
   }
   if (before.holder != NodeId::kNone) former_holders_[shard] = before.holder;
   vote_log_.on_unseated(shard);
-  vigils_.abandon(shard);
   set_standing(shard, /*complete=*/false);
 }
 
@@ -159,8 +157,7 @@ void Transfers::on_list(Transfer& transfer, NodeId host, const msg::Page& page) 
   --lists_awaited_;
 }
 
-// By then a flow that the list lacks has ended: it has been idle, or been refused for as long as at a closed
-// port.
+// By then a flow that the list lacks has ended.
 void Transfers::rely_on_list(Transfer& transfer, const Source& list) const {
   const auto has_udp = [](const Service& service) {
     return std::ranges::count(service.protocols, Protocol::kUdp) > 0;
@@ -168,7 +165,6 @@ void Transfers::rely_on_list(Transfer& transfer, const Source& list) const {
   if (list.doubted_s == 0 || std::ranges::none_of(node_.settings.services, has_udp)) return;
   transfer.doubted_until =
       std::max(transfer.doubted_until, node_.clocks.awake() + 1s * list.doubted_s + kLinger + kMargin);
-  transfer.awaits_every_site |= list.doubted_s == msg::kWhileASiteIsSilent;
   transfer.due = {};
 }
 
@@ -214,7 +210,7 @@ Time Transfers::tick() {
 
   const bool news = std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes();
   if (news) absences_.end_interrupted();
-  if (absences_timer_.due(node_.now())) time_absences();
+  if (absences_timer_.due(node_.now())) absences_.watch(awaited_hosts());
   for (uint32_t index = 0; index < transfers_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     Transfer* transfer = transfers_[shard].get();
@@ -241,8 +237,6 @@ void Transfers::pursue(ShardId shard, Transfer& transfer, std::span<const SiteId
     if (!transfer.hosts) transfer.due = {};
   }
   if (!transfer.hosts) return;
-  if (transfer.awaits_every_site && node_.peers.misses_a_site())
-    transfer.doubted_until = node_.clocks.awake() + kUdpIdle + kLinger + kMargin;
   recall_hosts(shard, transfer);
   lists_awaited_ -= transfer.lists_awaited;
   transfer.lists_awaited = ask_hosts(shard, transfer);
@@ -389,13 +383,12 @@ void Transfers::recall_hosts(ShardId shard, Transfer& transfer) {
 }
 
 size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
-  const bool knows_senders = vigils_.is_over(shard) || !has_endless_flows(node_.settings.services);
   absl::erase_if(*transfer.hosts, [&](const auto& entry) {
     const NodeId host = entry.first;
     const bool has_lost_ledger = entry.second.copied() && !vote_log_.can_recall(shard);
     if (has_lost_ledger) rely_on_list(transfer, entry.second);
-    return (knows_senders ? node_.peers.lapsed(host) : node_.peers.forgotten(host)) ||
-           (transfer.covered.contains(host) && !node_.peers.alive(host)) || has_lost_ledger;
+    return node_.peers.forgotten(host) || (transfer.covered.contains(host) && !node_.peers.alive(host)) ||
+           has_lost_ledger;
   });
   size_t asked = 0;
   for (auto& [host, source] : *transfer.hosts) {
@@ -404,18 +397,6 @@ size_t Transfers::ask_hosts(ShardId shard, Transfer& transfer) {
     ++asked;
   }
   return asked;
-}
-
-void Transfers::time_absences() {
-  absences_.watch(awaited_hosts());
-  for (uint32_t index = 0; index < transfers_.size(); ++index) {
-    const auto shard = static_cast<ShardId>(index);
-    const bool listens = waits_out(shard) != NodeId::kNone;
-    if (listens) vigils_.keep(shard);
-    // Neither wait hears a client at a silent site.
-    if ((listens || (in_progress(shard) && is_doubted(*transfers_[shard]))) && node_.peers.misses_a_site())
-      forgotten_.note_some();
-  }
 }
 
 // That sets the ledger aside, so it must have been read.
@@ -429,7 +410,7 @@ void Transfers::vote_early_if_safe(ShardId shard, Transfer& transfer) {
     return;
   if (transfer.votes_on == Early::kNothing) vote_log_.on_voting_early(shard);
   transfer.votes_on = !is_doubted(transfer) && std::ranges::all_of(*transfer.hosts, has_lapsed)
-                          ? Early::kAllButEndlessFlows
+                          ? Early::kAllButUntimedFlows
                           : Early::kTcp;
   has_voted_early_ = true;
 }
@@ -437,7 +418,7 @@ void Transfers::vote_early_if_safe(ShardId shard, Transfer& transfer) {
 bool Transfers::may_vote_early(ShardId shard, const Flow& flow) const {
   const Early early = in_progress(shard) ? transfers_[shard]->votes_on : Early::kNothing;
   if (flow.is_tcp()) return early != Early::kNothing;
-  return early == Early::kAllButEndlessFlows && udp_timeout_of(node_.settings.services, flow);
+  return early == Early::kAllButUntimedFlows && udp_timeout_of(node_.settings.services, flow);
 }
 
 // The other seats must have left the older configurations, or a quorum of those could still answer lookups.
@@ -485,16 +466,6 @@ bool Transfers::knows_the_living(ShardId shard) const {
   return std::ranges::all_of(*transfer->hosts, [&](const auto& awaited) {
     return node_.peers.health(awaited.first) == Health::kDead;
   });
-}
-
-NodeId Transfers::waits_out(ShardId shard) const {
-  if (caught_up(shard) || !knows_the_living(shard)) return NodeId::kNone;
-  for (const auto& [host, source] : *transfers_[shard]->hosts) {
-    if (node_.peers.retired(host) && !node_.peers.forgotten(host) &&
-        !transfers_[shard]->covered.contains(host))
-      return host;
-  }
-  return NodeId::kNone;
 }
 
 std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfer, size_t copied) const {
@@ -550,7 +521,6 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!caught_up(shard)) rebuilt_.push_back(shard);
   if (!caught_up(shard)) vote_log_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);
-  vigils_.abandon(shard);
   if (copied + 1 >= seats_.panel(shard).witnesses()) sole_witness_.on_whole(shard);
   // A former holder may have slept through many routes, and so may the ledger's writer.
   const bool lacks_routes = (copied == 0 && how == Counter::kTransferCatchUp) || transfer.recalled_the_living;
@@ -558,7 +528,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
 }
 
 void Transfers::serialize(Archive& archive) {
-  archive(last_id_, sole_witness_, unseated_, former_holders_, absences_, vigils_, has_voted_early_);
+  archive(last_id_, sole_witness_, unseated_, former_holders_, absences_, has_voted_early_);
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     const auto shard = static_cast<ShardId>(index);
     bool complete = caught_up(shard);

@@ -11,8 +11,6 @@
 
 #include "fabric/recovery/long_absences.h"
 #include "fabric/recovery/sole_witness.h"
-#include "fabric/recovery/stranded_clients.h"
-#include "fabric/recovery/vigils.h"
 #include "fabric/tables/pages.h"
 #include "fabric/tables/vote_log.h"
 #include "fabric/tables/votes.h"
@@ -24,7 +22,7 @@ constexpr uint64_t kOfALedger = uint64_t{1} << 62;  // In a copy's id.
 
 class Transfers {
  public:
-  Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log, ForgottenFlows& forgotten);
+  Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log);
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
@@ -61,10 +59,7 @@ class Transfers {
   }
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;
-  // A retired host that its rebuild has no word of, if only the silent hold that up. Otherwise kNone.
-  NodeId waits_out(ShardId shard) const;
-  // Whether it may vote on the tuple. Only the UDP flows that may go on for ever need a rebuild to have
-  // ended.
+  // Whether it may vote on the tuple. Only the UDP flows with no `udp_timeout` need a rebuild to have ended.
   bool may_vote(ShardId shard, const Flow& flow) const {
     return caught_up(shard) || may_vote_early(shard, flow);
   }
@@ -83,7 +78,7 @@ class Transfers {
 
  private:
   enum class Standing : uint8_t { kNoVote, kBehind, kCaughtUp };
-  enum class Early : uint8_t { kNothing, kTcp, kAllButEndlessFlows };
+  enum class Early : uint8_t { kNothing, kTcp, kAllButUntimedFlows };
 
   struct Source {
     MissingRanges missing;
@@ -115,7 +110,6 @@ class Transfers {
     std::optional<absl::btree_map<NodeId, Source>> hosts;
     Time lists_due{};
     Time doubted_until{};  // On the awake clock. A list may have lacked UDP flows, and no ledger has them.
-    bool awaits_every_site = false;  // Those flows' clients may be at a silent site.
     bool recalled_the_living = false;
     absl::flat_hash_set<NodeId> covered;  // A deposit or the ledger has spoken for them.
   };
@@ -142,7 +136,6 @@ class Transfers {
   void begin_rebuild(ShardId shard, Transfer& transfer);
   void recall_hosts(ShardId shard, Transfer& transfer);
   size_t ask_hosts(ShardId shard, Transfer& transfer);
-  void time_absences();
   bool adopted(ShardId shard, const Transfer& transfer) const;
   std::optional<Counter> outcome(ShardId shard, const Transfer& transfer, size_t copied) const;
   bool may_be_dead(NodeId host) const { return !node_.peers.has_view() || !node_.peers.alive(host); }
@@ -156,10 +149,8 @@ class Transfers {
   Seats& seats_;
   Votes& votes_;
   VoteLog& vote_log_;
-  ForgottenFlows& forgotten_;
   SoleWitness sole_witness_;
   LongAbsences absences_{node_};
-  Vigils vigils_{node_};
   bool has_voted_early_ = false;   // For some shard that is still behind, perhaps.
   std::vector<ShardId> unseated_;  // Their seats have moved, and their votes are still here.
   std::vector<ShardId> rebuilt_;

@@ -38,7 +38,9 @@ void Hold::on_admit(const Packet& packet, Seconds now) {
   attempt_until = now + kAfterLastSyn;
 }
 
-void Hold::on_lookup(Seconds now) { keep_until = std::max(keep_until, now + kAfterLastPacket); }
+void Hold::on_lookup(Seconds now) {
+  if (!is_at_closed_port()) keep_until = std::max(keep_until, now + kAfterLastPacket);
+}
 
 void Hold::follow_attempt(uint32_t client_isn) {
   if (attempt != Attempt::kNone) keep_until = std::max(keep_until, attempt_until);

@@ -18,6 +18,7 @@ using Seconds = std::chrono::duration<uint32_t>;
 inline Seconds to_seconds(Time time) { return std::chrono::ceil<Seconds>(time.time_since_epoch()); }
 constexpr auto kAfterLastPacket = std::chrono::duration_cast<Seconds>(kLinger + kMargin);
 constexpr auto kAfterLastSyn = std::chrono::duration_cast<Seconds>(kSpan + kMargin);
+constexpr auto kAfterLastDatagram = std::chrono::duration_cast<Seconds>(kUdpIdle);
 constexpr Seconds kBetweenErrors{3};  // Of the last, from a closed port. Linux sends a client one a second.
 
 // It may have any of ECN's flags.
@@ -36,7 +37,7 @@ struct UdpHold {
   uint32_t sockets_user;
   Seconds replied_at;  // Zero until its server has sent a datagram.
   uint32_t errors;     // Since the port closed.
-  Seconds excused_at;  // Until then a block or a long split may have explained its client's silence.
+  uint32_t unused;
   Seconds last_error_at;
   Seconds first_heard_at;  // Zero until the gate's sweep has met it.
 };
@@ -127,7 +128,7 @@ struct Hold {
   }
 
   void on_admit(const Packet& packet, Seconds now);
-  // An ingress will cache the answer as a route, which must not outlive the hold.
+  // An ingress will cache the answer as a route, which must not outlive the hold, unless it leads to errors.
   void on_lookup(Seconds now);
   // False for a packet of no connection that this host has had: a straggler from the tuple's last use.
   bool on_client_packet(const Packet& packet, Seconds now);
@@ -140,6 +141,8 @@ struct Hold {
   bool on_no_socket(Seconds now);
   // The last datagram has been answered as by a closed port.
   void count_error(Seconds now);
+  // A datagram to a closed port renews the flow only once it is known to have drawn no error.
+  void renew_if_heard(Seconds now);
   // Ends a UDP flow whose port has stayed closed for longer than any client waits for an answer.
   void end_if_given_up(Duration udp_timeout);
   // The kernel passed each end's last packet then.
@@ -179,6 +182,7 @@ struct Hold {
   }
   // Unless it is open, or more packets come.
   Seconds ends_at() const {
+    if (may_yet_draw_error()) return std::max(keep_until, heard_at + kAfterLastDatagram) + Seconds{1};
     return std::max(keep_until, attempt == Attempt::kNone ? Seconds{} : attempt_until) + Seconds{1};
   }
   bool ended(Seconds now) const { return !open() && now >= ends_at(); }
@@ -201,6 +205,7 @@ struct Hold {
   }
 
  private:
+  bool may_yet_draw_error() const { return is_at_closed_port() && heard_at > udp.last_error_at; }
   void hear_client(Seconds now);
   void hear_udp_client(Seconds now);
   void hear_udp_server(Seconds now);

@@ -34,7 +34,7 @@ class HoldTable {
     NodeId owner;
     uint16_t shards;
     uint16_t keeps_udp_votes_s : 15;  // See kept_votes.h. It is 0 in the tables of earlier releases.
-    uint16_t has_shed_flows : 1;      // See shed_flows.h. Likewise.
+    uint16_t : 1;                     // It may be set in the tables of 0.5.1.
     uint32_t lives;                   // How many agents have used the table.
     uint32_t records_used;
     uint32_t last_hold_id;

@@ -6,7 +6,6 @@
 namespace ff {
 namespace {
 
-constexpr auto kAfterLastDatagram = std::chrono::duration_cast<Seconds>(kUdpIdle);
 constexpr uint32_t kErrorsOfAClosedPort = 5;
 
 }  // namespace
@@ -15,7 +14,12 @@ void Hold::hear_udp_client(Seconds now) {
   // The last datagram drew no error, so the port has been open again.
   if (heard_at > udp.last_error_at + kBetweenErrors) state = State::kNone;
   heard_at = now;
-  keep_until = std::max(keep_until, now + kAfterLastDatagram);
+  if (!is_at_closed_port() && !has_lost_server()) keep_until = std::max(keep_until, now + kAfterLastDatagram);
+}
+
+void Hold::renew_if_heard(Seconds now) {
+  if (may_yet_draw_error() && now > heard_at + kBetweenErrors)
+    keep_until = std::max(keep_until, heard_at + kAfterLastDatagram);
 }
 
 void Hold::hear_udp_server(Seconds now) {

@@ -13,13 +13,11 @@ constexpr size_t kRecordsLikeAChain = 16;  // In the time that they take.
 
 }  // namespace
 
-VoteLog::VoteLog(Node& node, const Seats& seats, Votes& votes, LedgerMemory* memory,
-                 std::function<void(const Key&)> recalled)
+VoteLog::VoteLog(Node& node, const Seats& seats, Votes& votes, LedgerMemory* memory)
     : node_(node),
       seats_(seats),
       votes_(votes),
       ledger_(memory, node.settings.shards),
-      recalled_(std::move(recalled)),
       follows_votes_(node.settings.shards),
       allowance_(kRecordsPerSecond, kRecordsPerTurn) {
   if (ledger_.id() != 0) votes_.set_observer(std::bind_front(&VoteLog::on_change, this));
@@ -103,31 +101,16 @@ bool VoteLog::read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)> wa
   }
   allowance_.spend(node_.now(), node_.load.weigh(found->size() + 1));
   for (msg::Listed& vote : *found) {
-    if (wanted(vote)) give_to_a_lapsed_host(votes.emplace_back(std::move(vote)));
+    if (wanted(vote)) votes.push_back(std::move(vote));
   }
   return true;
 }
 
-// 0.4.0 forgot hosts whose clients still sent, and etcd may have had no room to name them all. While it names
-// any, that one answers for the others' UDP votes.
-void VoteLog::give_to_a_lapsed_host(msg::Listed& vote) const {
-  if (vote.flow.is_tcp() || !node_.peers.forgotten(vote.route.host)) return;
-  const std::vector<Retirement>& retired = node_.peers.membership()->retired;
-  const auto lapsed = std::ranges::find_if(retired, &Retirement::has_lapsed);
-  if (lapsed != retired.end()) vote.route = {lapsed->host};
-}
-
 bool VoteLog::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts) {
   std::vector<msg::Listed> found;
-  const auto is_wanted = [&](const msg::Listed& vote) {
-    return hosts.contains(vote.route.host) || (!vote.flow.is_tcp() && node_.peers.forgotten(vote.route.host));
-  };
+  const auto is_wanted = [&](const msg::Listed& vote) { return hosts.contains(vote.route.host); };
   if (!allowance_.open(node_.now()) || !read(shard, is_wanted, found)) return false;
-  for (const msg::Listed& vote : found) {
-    const Key key = node_.hasher.key(vote.flow);
-    votes_.merge(key, vote);
-    recalled_(key);
-  }
+  for (const msg::Listed& vote : found) votes_.merge(node_.hasher.key(vote.flow), vote);
   return true;
 }
 

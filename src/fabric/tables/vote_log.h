@@ -16,9 +16,7 @@ namespace ff {
 
 class VoteLog {
  public:
-  // `recalled` is told of each vote that comes back.
-  VoteLog(Node& node, const Seats& seats, Votes& votes, LedgerMemory* memory,
-          std::function<void(const Key&)> recalled);
+  VoteLog(Node& node, const Seats& seats, Votes& votes, LedgerMemory* memory);
   VoteLog(const VoteLog&) = delete;
   VoteLog& operator=(const VoteLog&) = delete;
 
@@ -55,14 +53,12 @@ class VoteLog {
   const Seating* seating(ShardId shard) const;
   bool read(ShardId shard, absl::FunctionRef<bool(const msg::Listed&)> wanted,
             std::vector<msg::Listed>& votes);
-  void give_to_a_lapsed_host(msg::Listed& vote) const;
   bool is_of_no_use(ShardId shard) const;
 
   Node& node_;
   const Seats& seats_;
   Votes& votes_;
   Ledger ledger_;
-  std::function<void(const Key&)> recalled_;
   std::vector<uint8_t> follows_votes_;  // By shard: it has caught up.
   TokenBucket allowance_;
   Periodic timer_{kBeat};
