@@ -46,7 +46,13 @@ struct Tries {
   Duration retry{};   // The least time from one try to the next.
   Duration flight{};  // The longest that a try is on its way.
   Duration slack{};   // An answer to a try belongs to it if it is sent within this.
+  bool has_probe = false;
 };
+
+// A client that was still connecting may have been at any site.
+bool may_have_met(const Story& story, const Happening& fault) {
+  return fault.silences() && (story.established > fault.at || story.has_seen(fault.event.site));
+}
 
 // A packet that was on its way when a fault struck is in no record, since the fault was not known yet.
 std::vector<Loss> losses_in_flight(const Story& story, const Record& record, const Tries& tries, Time sent) {
@@ -56,9 +62,7 @@ std::vector<Loss> losses_in_flight(const Story& story, const Record& record, con
     const auto add = [&](Reason reason) {
       losses.push_back({tries.first, sent, std::min(sent + tries.retry, fault.holds_until()), reason});
     };
-    const bool moved_before_opening = story.established > fault.at;
-    if (fault.silences() && (moved_before_opening || story.has_seen(fault.event.site)))
-      add(Reason::kRouterConvergence);
+    if (may_have_met(story, fault)) add(Reason::kRouterConvergence);
     if (story.server == kNoServer) continue;
     const Server& server = record.server(story.server);
     if (fault.stalls(server)) add(Reason::kServerOutage);
@@ -68,7 +72,7 @@ std::vector<Loss> losses_in_flight(const Story& story, const Record& record, con
 }
 
 // After a slow handshake the client resends later than it would have with a perfect fabric, so the earlier
-// tries are in no record. They are lost if it has stayed behind a cut. They come at P, 3P, 7P and so on.
+// tries are in no record. They are lost if it has stayed behind a cut. They come at T, 2T, 4T and so on.
 std::optional<Loss> loss_behind_cut(const Story& story, const Record& record, const Tries& tries, Time sent) {
   const Time written = tries.first;
   if (sent == written || story.moved || story.resends_all || story.counts_at != story.first_site)
@@ -76,7 +80,7 @@ std::optional<Loss> loss_behind_cut(const Story& story, const Record& record, co
   const std::optional<Obstacle> obstacle = record.obstacle({story.first_site, story.first_site}, story.server,
                                                            story.convergence, sent + story.client_rtt / 2);
   if (!obstacle || obstacle->reason != Reason::kLinkCut || obstacle->until != kNever) return std::nullopt;
-  return Loss{written, sent, sent + (sent - written) + tries.retry, Reason::kLinkCut};
+  return Loss{written, sent, sent + (sent - written), Reason::kLinkCut};
 }
 
 // A frozen server sends nothing, so nothing of its own is in the record either.
@@ -87,6 +91,69 @@ void add_pauses(const Story& story, const Record& record, std::vector<Loss>& los
   }
 }
 
+Time runs_again_at(const Happening& fault) { return fault.end == kNever ? kNever : fault.end + kProgramLoad; }
+
+// When the router loses what a client sends, by the client's clock.
+struct Gap {
+  Time began;
+  Time ended;
+  Time held_until = kNever;  // If a frozen forwarder has the packet, and will pass it on.
+};
+
+// The router sees every change `convergence` late. It has no route from the last forwarder's end to the first
+// one's return.
+Gap gap_without_route(const Story& story, const Record& record, Time sent) {
+  const Duration shift = story.convergence - story.client_rtt / 2;
+  Gap gap{Time::min(), kNever};
+  for (const Happening& fault : record.faults()) {
+    if (!fault.silences() || fault.at + shift > sent + kTicks || runs_again_at(fault) <= sent - shift)
+      continue;
+    gap.began = std::max(gap.began, fault.at + shift);
+    if (fault.end != kNever) gap.ended = std::min(gap.ended, runs_again_at(fault) + shift);
+  }
+  return gap.began == Time::min() ? Gap{sent, sent} : gap;
+}
+
+// It lasts until the router has left the silent forwarder, or that runs again.
+Gap gap_at_silent_forwarder(const Story& story, const Record& record, const Tries& tries, Time sent) {
+  Gap gap{sent, sent};
+  for (const Happening& fault : record.faults()) {
+    if (!may_have_met(story, fault) || fault.at > sent + tries.flight + kInSocket) continue;
+    const Time ended = std::min(fault.at + story.convergence, runs_again_at(fault)) - story.client_rtt / 2;
+    if (ended > gap.ended || (gap.ended == sent && fault.at > sent))
+      gap = {sent, std::max(ended, sent + kTicks), fault.holds_until()};
+  }
+  return gap;
+}
+
+// A fabric can make Linux try at any time, unless its client has written nothing else before the deadline.
+Time first_try_from(Time open, const Story& story, const Delivery& stall, Time deadline) {
+  if (!stall.is_to_server || !story.trouble) return open;
+  for (const LongWait& wait : story.trouble->long_waits) {
+    if (std::chrono::abs(wait.written - stall.written) > kTicks || wait.alone_until < deadline) continue;
+    for (const Time at : wait.tries) {
+      if (at >= open) return at;
+    }
+    return std::max(open, wait.any_try_from);
+  }
+  return open;
+}
+
+// Of a wait behind the router, only what no fabric can hasten is excused: the router's own gap, and a lone
+// segment's timer. A game's own transport cannot be hastened at all.
+void hasten(std::vector<Loss>& losses, const Story& story, const Record& record, const Delivery& stall,
+            const Tries& tries, Time deadline) {
+  for (Loss& loss : losses) {
+    if (loss.reason != Reason::kRouterConvergence || story.resends_all) continue;
+    const Gap gap = loss.had_no_route ? gap_without_route(story, record, loss.sent)
+                                      : gap_at_silent_forwarder(story, record, tries, loss.sent);
+    const bool is_in_gap = gap.ended > std::max(loss.sent, stall.written);
+    loss.retry =
+        std::min(is_in_gap ? first_try_from(gap.ended, story, stall, deadline) : gap.ended, gap.held_until);
+    loss.sent = gap.began;
+  }
+}
+
 struct Chance {
   Time at;
   std::optional<Reason> reason;     // None if the emulator lost nothing.
@@ -94,14 +161,23 @@ struct Chance {
   bool follows_a_repeat = false;    // The last loss was of something that had been sent before.
 };
 
-// Follows the losses from the first try on. `unrecorded` gives those of a try that was sent at some time.
+bool is_by_chance(Reason reason) {
+  return reason == Reason::kPlayerLinkLoss || reason == Reason::kWideAreaLoss;
+}
+
+// Follows the losses from the first try on. `unrecorded` gives those of a try that was sent at some time. A
+// loss probe may repeat a later segment, and so put a byte's first resend off by one more timeout.
 template <typename Unrecorded>
 Chance first_chance(const std::vector<Loss>& recorded, const Tries& tries, Unrecorded unrecorded) {
   Chance chance{.at = tries.first};
   for (Time tried = kNever; tried != chance.at;) {
     tried = chance.at;
+    const bool may_be_put_off =
+        tries.has_probe && chance.reason && is_by_chance(*chance.reason) && !chance.follows_a_repeat;
     const auto follow = [&](const Loss& loss) {
-      if (loss.sent <= tried + tries.slack && loss.retry > chance.at)
+      const bool is_put_off = may_be_put_off && is_by_chance(loss.reason) && loss.written == tries.first;
+      if (loss.sent <= tried + tries.slack + (is_put_off ? tries.retry : Duration{}) &&
+          loss.retry > chance.at)
         chance = {loss.retry, loss.reason, loss.written == tries.first, loss.sent > loss.written};
     };
     std::ranges::for_each(unrecorded(tried), follow);
@@ -193,9 +269,13 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
   const Duration degraded = link_delay(story, record, stall.written, stall.delivered);
   std::vector<Loss> losses = losses_of(story);
   add_pauses(story, record, losses);
-  const Tries tries{stall.written, stall.first_retry, path + degraded, 2 * path + degraded + kAckWait};
+  const Tries tries{stall.written, stall.first_retry, path + degraded, 2 * path + degraded + kAckWait,
+                    !story.resends_all};
+  const Time deadline = stall.written + usual_delay(story, record) + kMostAddedDelay;
+  hasten(losses, story, record, stall, tries, deadline);
   const Chance chance = first_chance(losses, tries, [&](Time sent) {
     std::vector<Loss> unrecorded = losses_in_flight(story, record, tries, sent);
+    hasten(unrecorded, story, record, stall, tries, deadline);
     const std::optional<Loss> cut = loss_behind_cut(story, record, tries, sent);
     if (cut && stall.is_to_server) unrecorded.push_back(*cut);
     return unrecorded;
@@ -208,14 +288,16 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
   if (never_tries && chance.reason == Reason::kLinkCut) return chance.reason;
 
   // The bytes behind a resent segment follow when that one has been acknowledged.
-  const bool waits_for_ack = chance.reason && !chance.is_resend_of_first && !story.resends_all;
+  const bool is_hastened = chance.reason == Reason::kRouterConvergence && !story.resends_all;
+  const bool waits_for_ack =
+      chance.reason && !chance.is_resend_of_first && !story.resends_all && !is_hastened;
   // In UDP only goodbyes are repeated, and a server repeats its own only in answer to the client's next.
   const bool answers_goodbye = story.is_udp && !stall.is_to_server && chance.follows_a_repeat;
-  const int least_trips = answers_goodbye ? 2 : 1;
+  // A router holds a server's bytes up only by losing the ACKs that they wait for.
+  const int least_trips = answers_goodbye || (is_hastened && !stall.is_to_server) ? 2 : 1;
   const Perfect perfect = perfect_after(chance, waits_for_ack ? 3 : least_trips, story, record);
   // Only a client's packets cross the links between sites.
   const int crossings = waits_for_ack && stall.is_to_server ? 2 : 1;
-  const Time deadline = stall.written + usual_delay(story, record) + kMostAddedDelay;
   return weigh(chance, perfect, crossings * degraded, deadline, stall.delivered, kMostAddedDelay);
 }
 

@@ -40,6 +40,7 @@ Json connections(const Figures& figures) {
           {"reset", figures[Count::kReset]},
           {"young_lost", figures[Count::kYoungLost]},
           {"left_hanging", figures[Count::kLeftHanging]},
+          {"late_fins", figures[Count::kLateFins]},
           {"waited_out_split", figures[Count::kWaitedOutSplit]}};
 }
 

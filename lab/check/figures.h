@@ -36,6 +36,7 @@ enum class Count : uint8_t {
   kReset,
   kYoungLost,
   kLeftHanging,
+  kLateFins,        // Of the late connections, those in which only a FIN was late.
   kWaitedOutSplit,  // New UDP flows that had no answer in time, but were owed none yet.
 
   // Over the timed part.

@@ -127,6 +127,7 @@ struct Lateness {
   bool is_late = false;
   std::optional<Reason> excuse;  // Only if every late byte has one.
   std::vector<History::Wait> waits;
+  bool is_only_a_fin = false;
 };
 
 std::vector<History::Wait> waits_of(const std::vector<Delivery>& stalls, const Story& story,
@@ -156,8 +157,11 @@ Lateness lateness(const Story& story, const Record& record) {
              stall.delivered <= first.delivered + kMostAddedDelay;
     });
   };
+  const bool is_only_a_fin =
+      std::ranges::all_of(excused, &Delivery::is_fin) && std::ranges::all_of(others, &Delivery::is_fin);
   std::erase_if(others, follows_an_excused);
-  if (!others.empty()) return {.is_late = true, .waits = waits_of(others, story, record)};
+  if (!others.empty())
+    return {.is_late = true, .waits = waits_of(others, story, record), .is_only_a_fin = is_only_a_fin};
   return {reason.has_value(), reason, waits_of(excused, story, record)};
 }
 
@@ -168,7 +172,12 @@ void add_to_story(Story& story, const Observation& seen, const Record& record) {
   if (seen.to_site != kNoSite && record.had_way_round_loss(seen.site, seen.to_site, seen.at)) return;
   if (seen.kind == Kind::kLost)
     return story.note_loss({seen.written, seen.at, seen.at + seen.span, seen.reason});
-  if (seen.kind == Kind::kStall) return story.note_delivery({seen.written, seen.at, seen.span, true});
+  if (seen.kind == Kind::kStall)
+    return story.note_delivery({.written = seen.written,
+                                .delivered = seen.at,
+                                .first_retry = seen.span,
+                                .is_to_server = true,
+                                .is_fin = seen.is_fin});
   if (story.server == kNoServer) story.server = seen.server;
   if (seen.kind == Kind::kDoubled) return;
   if (seen.packets > 0) story.note_packets(seen);
@@ -362,6 +371,7 @@ void Judge::judge_survivor(const Story& story, const Record& record) {
   }
   if (const Lateness late = lateness(story, record); late.is_late) {
     charge(Count::kLate, late.excuse, story, record, {.symptom = Symptom::kLate, .waits = late.waits});
+    if (late.is_only_a_fin) ++figures_[Count::kLateFins];
   }
 }
 

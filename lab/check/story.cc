@@ -14,8 +14,8 @@ Trouble& trouble_of(Story& story) {
 
 // A probe cuts a long wait short, so a loss within one may matter by itself.
 bool covers(const Loss& first, const Loss& later) {
-  return first.reason == later.reason && first.sent <= later.sent &&
-         later.retry <= std::min(first.retry, first.sent + kProbeInterval);
+  return first.reason == later.reason && first.had_no_route == later.had_no_route &&
+         first.sent <= later.sent && later.retry <= std::min(first.retry, first.sent + kProbeInterval);
 }
 
 }  // namespace
@@ -75,6 +75,12 @@ void Story::note_packets(const Observation& seen) {
     if (!trouble) trouble = std::make_unique<Trouble>();
     trouble->elsewhere.push_back(seen);
   }
+}
+
+void Story::note_long_wait(const LongWait& wait) {
+  std::vector<LongWait>& waits = trouble_of(*this).long_waits;
+  if (waits.empty() || waits.back().written != wait.written) waits.emplace_back();
+  waits.back() = wait;
 }
 
 }  // namespace ff::lab

@@ -2,6 +2,7 @@
 // packets the emulator itself lost.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -37,14 +38,17 @@ inline constexpr size_t kReasons = 7;
 std::string_view name_of(Reason reason);
 
 inline constexpr Duration kProbeInterval = 500ms;  // A client answers one probe in this long.
+// What the system takes to load a restarted forwarder. From then on, the time to its route is the fabric's.
+inline constexpr Duration kProgramLoad = 30ms;
 
 struct Loss {
   Time written;
   Time sent;
   Time retry;  // When the two ends would try again, left to themselves.
   Reason reason = Reason::kPlayerLinkLoss;
-  bool is_fabrics = false;  // The fabric made the packet.
-  Time next_syn = kNever;   // Set for a SYN-ACK to a client that is connecting.
+  bool is_fabrics = false;    // The fabric made the packet.
+  Time next_syn = kNever;     // Set for a SYN-ACK to a client that is connecting.
+  bool had_no_route = false;  // No forwarder ran.
 };
 
 // A byte's way from its write to its delivery in order.
@@ -54,12 +58,22 @@ struct Delivery {
   Duration first_retry{};  // How long its sender waits before it first tries again.
   bool is_to_server = false;
   bool is_stuck = false;  // It had not arrived when its client left, or gave up.
+  bool is_fin = false;    // No byte, but the FIN, waited so long.
 
   Duration delay() const { return delivered - written; }
 };
 
 // A delivery that took longer than this is kept whole, since it may have been late.
 inline constexpr Duration kMostAddedDelay = 1s;
+
+// A write that a client with Linux's timers has had no ACK for in that time. Its tries are those of a lone
+// segment, by the path alone: a wait for votes has put none off.
+struct LongWait {
+  Time written;
+  Time alone_until;           // Its client's next write.
+  std::array<Time, 2> tries;  // The probe and the first timeout, which no fabric can hasten.
+  Time any_try_from;
+};
 
 // A stay at a site that has no way to the game server.
 struct Crossing {
@@ -95,6 +109,7 @@ struct Observation {
   uint8_t site = kNoSite;     // Where the packet came in. For one that a link has lost, where that begins...
   uint8_t to_site = kNoSite;  // ...and ends.
   Reason reason = Reason::kWideAreaLoss;
+  bool is_fin = false;  // kStall.
   ConnId conn = kNoConn;
   ServerId server = kNoServer;
   uint32_t packets = 0;
@@ -111,6 +126,7 @@ struct Trouble {
   std::vector<Loss> losses;
   std::vector<Delivery> stalls;
   std::vector<Observation> elsewhere;  // A UDP flow's datagrams at other servers than its first.
+  std::vector<LongWait> long_waits;
 };
 
 struct Story {
@@ -151,6 +167,7 @@ struct Story {
   void note_crossing(const Crossing& crossing);
   void note_delivery(const Delivery& delivery);
   void note_packets(const Observation& seen);
+  void note_long_wait(const LongWait& wait);
 };
 
 }  // namespace ff::lab

@@ -1,8 +1,9 @@
 // How long a sender waits for an ACK. The drill's TCP and the simulator's share it.
 //
-// There are two schedules. Linux sends a tail loss probe after its timeout T at the latest, and does not back
-// off for that, so it tries again at T, 2T, 4T. The plain one waits P, the path's round trip and 200 ms, and
-// doubles: P, 3P, 7P. Each resend comes at the later of its two times.
+// The drill's has Linux's timers. The simulator's has no SACK, and takes the later of two schedules for each
+// resend. Linux sends a tail loss probe after its timeout T at the latest, and does not back off for that, so
+// it tries again at T, 2T, 4T. The plain one waits P, the path's round trip and 200 ms, and doubles: P, 3P,
+// 7P.
 #pragma once
 
 #include <algorithm>
@@ -10,7 +11,7 @@
 #include <optional>
 #include <utility>
 
-#include "packet/time.h"
+#include "lab/rules/timer_wheel.h"
 
 namespace ff::lab {
 
@@ -47,35 +48,33 @@ class RoundTrips {
 
   Duration smoothed() const { return Duration{smoothed_us_}; }
 
+  Duration linux_timeout() const { return std::chrono::ceil<Jiffies>(Duration{smoothed_us_ + margin_us_}); }
+
   // The longer of the two schedules' timeouts.
   Duration timeout(const BackOff& after) const {
     const int doublings = after.resends - (after.began_with_probe && after.resends > 0 ? 1 : 0);
-    return std::max(linux_timeout() * (1 << doublings), plain_timeout(after.path) * (1 << after.resends));
+    return std::max(exact_timeout() * (1 << doublings), plain_timeout(after.path) * (1 << after.resends));
   }
 
   // From the last resend to the next. It is less than the timeout where the first resend, in waiting for
   // Linux's time, has used up some of the plain schedule's second wait.
   Duration wait(const BackOff& after) const {
     if (after.resends != 1 || !after.began_with_probe) return timeout(after);
-    return std::max(2 * linux_timeout(), plain_resend(2, after.path)) - timeout({after.path});
+    return std::max(2 * exact_timeout(), plain_resend(2, after.path)) - timeout({after.path});
   }
 
-  // How long after its last new segment Linux sends the probe (RFC 8985), if that is sooner than the timeout
-  // even for a lone segment, as it is after a slow handshake. Otherwise the first resend stands for it.
-  std::optional<Duration> probe_wait(bool one_in_flight) const {
-    const Duration twice = 2 * smoothed();
-    if (twice + kLeastTimeout >= linux_timeout()) return std::nullopt;
-    return twice + (one_in_flight ? kLeastTimeout : 2ms);
+  // How long after its last new segment Linux sends a loss probe (RFC 8985), unless the timeout is sooner.
+  Duration probe_wait(bool one_in_flight) const {
+    return 2 * smoothed() + (one_in_flight ? kLeastTimeout : 2ms);
   }
-
-  // The plain schedule's nth resend, from the first sending.
-  static Duration plain_resend(int nth, Duration path) { return plain_timeout(path) * ((1 << nth) - 1); }
 
  private:
   static constexpr auto kLeastMarginUs = static_cast<int32_t>(kLeastTimeout.count());
 
   static Duration plain_timeout(Duration path) { return path + kLeastTimeout; }
-  Duration linux_timeout() const { return Duration{smoothed_us_ + margin_us_}; }
+  // The plain schedule's nth resend, from the first sending.
+  static Duration plain_resend(int nth, Duration path) { return plain_timeout(path) * ((1 << nth) - 1); }
+  Duration exact_timeout() const { return Duration{smoothed_us_ + margin_us_}; }
 
   int32_t smoothed_us_ = 0;
   int32_t deviations_us_ = 0;  // Four times the mean deviation.

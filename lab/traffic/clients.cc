@@ -174,6 +174,10 @@ void Clients::note_delivery(Story& story, const Delivery& delivery) {
                                      delivery.delay() - usual_delay(story, world_->record));
 }
 
+void Clients::note_long_wait(Client& client, Time now) {
+  if (const std::optional<LongWait> wait = client.talker.long_wait(now)) client.story.note_long_wait(*wait);
+}
+
 void Clients::deliver(uint32_t slot, const Message& message, Time now) {
   if (slot == kNoSlot) {
     if (std::optional<Message> answer = answer_unknown(message, now)) send(*answer, now);
@@ -181,6 +185,7 @@ void Clients::deliver(uint32_t slot, const Message& message, Time now) {
   }
   Client& client = clients_[slot];
   if (client.story.ending == Ending::kVanished) return;
+  note_long_wait(client, now);
   client.talker.with_end([&](auto& end) { end.receive(message, now, effects_); });
   if (effects_.established && message.tag.conn == client.story.conn)
     client.story.accepted_in = message.from_site;
@@ -412,9 +417,12 @@ void Clients::end(Client& client, Ending ending, Time now) {
     // A byte that is still stuck must not leave with its client. Had it arrived by then, its ACK would be
     // here.
     const Time then = now - usual_delay(story, world_->record) - kDelayedAck;
-    const auto stuck = client.talker.with_end([&](auto& end) { return end.undelivered(then); });
-    if (stuck && stuck->delay() > kMostAddedDelay)
-      story.note_delivery({stuck->written, stuck->delivered, stuck->first_retry, true, true});
+    auto stuck = client.talker.with_end([&](auto& end) { return end.undelivered(then); });
+    if (stuck && stuck->delay() > kMostAddedDelay) {
+      stuck->is_to_server = stuck->is_stuck = true;
+      story.note_delivery(*stuck);
+      note_long_wait(client, now);
+    }
   }
   if (client.phase == Phase::kConnecting) {
     --progress_.connecting;

@@ -74,6 +74,7 @@ class Clients : private Gateway::Players {
   void deliver(uint32_t slot, const Message& message, Time now);
   void observe(const Observation& seen, Time now);
   bool deliver_smoothly(uint32_t slot, const Message& message, Time now);
+  static void note_long_wait(Client& client, Time now);
   void note_delivery(Story& story, const Delivery& delivery);
   Payloads payloads_of(const Client& client) const;
   void run_timers(Time now);

@@ -6,12 +6,6 @@
 #include "lab/traffic/tuples.h"
 
 namespace ff::lab {
-namespace {
-
-// What the system takes to load a restarted forwarder. From then on, the time to its route is the fabric's.
-constexpr Duration kProgramLoad = 30ms;
-
-}  // namespace
 
 Gateway::Gateway(const Plan& plan, Players& players, Outlet& outlet, uint64_t seed, Time now)
     : plan_(plan),
@@ -123,8 +117,11 @@ std::optional<uint32_t> Gateway::route(const World& world, Message& message, Tim
     const auto all_stopped = [&](Time at) {
       return world.routes.sees_all_stopped(message.tuple.address, at);
     };
-    if (message.tag.conn != kNoConn && (all_stopped(arrival) || all_stopped(arrival - kProgramLoad)))
-      players_.note_loss(message, message.tag.lost(Reason::kRouterConvergence));
+    if (message.tag.conn != kNoConn && (all_stopped(arrival) || all_stopped(arrival - kProgramLoad))) {
+      Loss loss = message.tag.lost(Reason::kRouterConvergence);
+      loss.had_no_route = true;
+      players_.note_loss(message, loss);
+    }
     return std::nullopt;
   }
   if (choice->site != message.tag.site || world.record.has_obstacles(arrival)) {

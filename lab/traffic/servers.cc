@@ -254,6 +254,7 @@ void Servers::apply(uint32_t slot, Time now) {
     note_delay(session, delivery->delay());
     if (delivery->delay() > kMostAddedDelay) {
       outlet_.report({.kind = Kind::kStall,
+                      .is_fin = delivery->is_fin,
                       .conn = session.conn,
                       .at = now,
                       .written = delivery->written,

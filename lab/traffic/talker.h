@@ -41,6 +41,9 @@ class Talker {
     if (tcp() != nullptr) tcp()->prefetch();
   }
   bool is_reset_by(const Message& message) const { return tcp() != nullptr && tcp()->is_reset_by(message); }
+  std::optional<LongWait> long_wait(Time now) const {
+    return tcp() != nullptr ? tcp()->long_wait(now) : std::nullopt;
+  }
   Time write_at() const { return write_at_; }
   // Of its resends and ACKs.
   Time ends_deadline() {

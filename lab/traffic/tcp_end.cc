@@ -7,17 +7,13 @@ namespace ff::lab {
 namespace {
 
 constexpr Duration kChallengeInterval = 500ms;
-constexpr Duration kSynAfterBadAck = 12ms;
-constexpr Duration kDataPatience = 924s;
+constexpr Duration kSynAfterBadAck = 10ms;
 constexpr Duration kHalfOpenPatience = 63s;
 constexpr Duration kLabTicks = 5ms;  // What the emulator adds to a round trip.
-constexpr uint8_t kMostBackoff = 10;
+constexpr Duration kTimeToRead = 100us;
 constexpr uint16_t kOptionBytes = 16;
 constexpr uint32_t kWindowUnit = 128;  // Of Linux's usual scale.
 constexpr size_t kMostUnacked = 2048;
-constexpr size_t kMostResentAtOnce = 128;  // By a game's transport, which never backs off.
-
-bool before(uint32_t a, uint32_t b) { return static_cast<int32_t>(a - b) < 0; }
 
 }  // namespace
 
@@ -30,6 +26,7 @@ TcpEnd::TcpEnd(const EndOptions& options, uint32_t isn)
       recovered_at_(isn),
       round_ends_at_(isn + 1),
       mss_(options.mss),
+      wheel_(static_cast<uint8_t>(isn)),
       has_loss_probe_(options.loss_probe && is_linux()),
       writes_marks_(options.marks) {}
 
@@ -63,33 +60,27 @@ void TcpEnd::close(Time now, Effects& effects) { queue(0, false, now, effects); 
 
 void TcpEnd::expire(Time now, Effects& effects) {
   is_smooth_ = false;
-  if (probe_at_ <= now) probe(now, effects);
-  if (resend_at_ <= now) {
-    state_ == State::kOpen ? resend(now, effects) : resend_handshake(now, effects);
+  if (timer_at_ <= now) {
+    if (state_ != State::kOpen) {
+      resend_handshake(now, effects);
+    } else if (timer_ == Timer::kProbe) {
+      probe(now, effects);
+    } else {
+      timer_ == Timer::kTimeout ? resend(now, effects) : end_reordering(now, effects);
+    }
   }
-  if (ack_at_ <= now) send_ack(now, effects);
+  if (ack_at_ > now) return;
+  is_interactive_ = false;
+  send_ack(now, effects);
 }
 
 std::optional<Delivery> TcpEnd::undelivered(Time now) const {
   if (unacked_.empty()) return std::nullopt;
-  return Delivery{unacked_.front().written, now, first_timeout(of_path_)};
-}
-
-Duration TcpEnd::first_timeout(const RoundTrips& trips) const {
-  return is_linux() ? trips.timeout({rtt()}) : Duration{retransmit_us_};
-}
-
-Duration TcpEnd::timeout(const RoundTrips& trips) const {
-  return is_linux() ? std::min(trips.timeout(back_off()), kLongestTimeout) : first_timeout(trips);
-}
-
-// How much sooner the next resend would come if the fabric had not held the handshake up.
-Duration TcpEnd::handshakes_cost() const {
-  if (backoff_ != 1 || !began_with_probe_) return timeout() - timeout(of_path_);
-  const auto second_resend = [&](const RoundTrips& trips) {
-    return first_timeout(trips) + trips.wait(back_off());
-  };
-  return second_resend(measured_) - second_resend(of_path_);
+  const Piece& oldest = unacked_.front();
+  return Delivery{.written = oldest.written,
+                  .delivered = now,
+                  .first_retry = first_wait(of_path_),
+                  .is_fin = oldest.is_fin};
 }
 
 // An answer that comes sooner than the path allows is one to an earlier try.
@@ -124,16 +115,25 @@ void TcpEnd::transmit(Time now, Effects& effects) {
     const bool joins = piece.is_lost && joinable_bytes > 0 && piece.length <= joinable_bytes;
     const bool is_oldest = &piece == &unacked_.front();
     if (window_is_shut_ && !(is_oldest && piece.is_lost)) {
-      if (resend_at_ == kNever) resend_at_ = now + timeout();
+      if (timer_at_ == kNever) arm(Timer::kTimeout, now, timeout());
       return;
     }
     if (!joins && room-- <= 0 && !is_oldest) return;
     joinable_bytes = (joins ? joinable_bytes : mss_) - piece.length;
-    if (is_oldest) resend_at_ = now + timeout();
     piece.takes_window = !joins;
-    if (piece.sent == kNever) plan_probe(now);
-    send_piece(piece, now, effects);
+    if (is_oldest && (piece.sent == kNever || timer_ != Timer::kReordering))
+      arm(Timer::kTimeout, now, timeout());
+    piece.is_lost ? send_piece(piece, now, effects) : send_new(piece, now, effects);
   }
+}
+
+void TcpEnd::send_new(Piece& piece, Time now, Effects& effects) {
+  if (may_probe()) {
+    put_probe_off(&piece == &unacked_.front(), now);
+  } else if (timer_ == Timer::kProbe) {
+    arm_timeout(now);
+  }
+  send_piece(piece, now, effects);
 }
 
 Message& TcpEnd::emit(uint8_t flags, uint32_t seq, Time now, Effects& effects) {
@@ -160,11 +160,12 @@ void TcpEnd::send_syn(Time now, Effects& effects) {
   Message& syn = emit(is_client ? tcp::kSyn : tcp::kSyn | tcp::kAck, snd_una_, now, effects);
   syn_after_us_ = static_cast<uint32_t>((now - progress_at_).count());
   syn.mss = mss_ + kOptionBytes;
-  syn.tag.retry = peer_retry_ > now ? std::min(peer_retry_, resend_at_) : resend_at_;
+  syn.tag.retry = peer_retry_ > now ? std::min(peer_retry_, timer_at_) : timer_at_;
 }
 
 void TcpEnd::send_piece(Piece& piece, Time now, Effects& effects) {
   const bool is_resend = std::exchange(piece.sent, now) != kNever;
+  note_data_sent(now);
   piece.is_lost = false;
   piece.was_resent = is_resend;
   if (before(snd_nxt_, piece.end())) snd_nxt_ = piece.end();
@@ -174,46 +175,11 @@ void TcpEnd::send_piece(Piece& piece, Time now, Effects& effects) {
   message.tag.is_last = piece.is_last;
   message.tag.is_resend = is_resend;
   message.tag.written = piece.written;
-  message.tag.retry = retry_time(now, handshakes_cost());
-}
-
-Time TcpEnd::retry_time(Time now, Duration handshake_cost) const {
-  const Time resend = std::max(now, resend_at_ - handshake_cost);
-  const std::optional<Duration> probe_wait = of_path_.probe_wait(true);
-  return probe_at_ != kNever && probe_wait && unacked_.size() == 1 ? std::min(resend, now + *probe_wait)
-                                                                   : resend;
-}
-
-// Once for each flight, and not while it recovers from a loss.
-bool TcpEnd::may_probe() const {
-  const auto shows_loss = [](const Piece& piece) {
-    return piece.was_resent || piece.is_lost || piece.was_sacked;
-  };
-  return has_loss_probe_ && !unacked_.empty() && !before(snd_una_, recovered_at_) &&
-         std::ranges::none_of(unacked_, shows_loss);
-}
-
-Time TcpEnd::probe_time(Time now) const {
-  const std::optional<Duration> wait = measured_.probe_wait(unacked_.size() == 1);
-  if (!wait) return kNever;
-  const Time plain = std::min(unacked_.front().sent, now) + RoundTrips::plain_resend(1, rtt());
-  return std::min(std::max(now + *wait, plain), resend_at_);
-}
-
-void TcpEnd::plan_probe(Time now) { probe_at_ = may_probe() ? probe_time(now) : kNever; }
-
-// It repeats the newest segment, and is no back-off.
-void TcpEnd::probe(Time now, Effects& effects) {
-  probe_at_ = kNever;
-  if (unacked_.empty() || unacked_.back().sent == kNever || timed_out_) return;
-  if (is_tail_shut_out()) return;
-  resend_at_ = std::max(now + timeout(), unacked_.front().sent + RoundTrips::plain_resend(2, rtt()));
-  unacked_.back().was_probe = true;
-  send_piece(unacked_.back(), now, effects);
+  message.tag.retry = retry_time(now);
 }
 
 void TcpEnd::ask_for_window(Time now, Effects& effects) {
-  resend_at_ = now + 2 * timeout();
+  arm(Timer::kTimeout, now, 2 * timeout());
   emit(tcp::kAck, snd_una_ - 1, now, effects);
 }
 
@@ -223,6 +189,12 @@ uint32_t TcpEnd::bare_seq() const {
 }
 
 void TcpEnd::send_ack(Time now, Effects& effects) { emit(tcp::kAck, bare_seq(), now, effects); }
+
+// Otherwise the ACK leaves as soon as the program has read the data.
+void TcpEnd::plan_ack(Time now) {
+  received_at_ = now;
+  ack_at_ = std::min(ack_at_, now + (is_interactive_ || !is_linux() ? kDelayedAck : kTimeToRead));
+}
 
 bool TcpEnd::may_challenge(Time now) {
   if (now < challenged_at_ + kChallengeInterval) return false;
@@ -257,44 +229,12 @@ void TcpEnd::queue(uint16_t length, bool is_last, Time now, Effects& effects) {
   if (!timed_out_) transmit(now, effects);
 }
 
-void TcpEnd::time_out() {
-  if (!timed_out_) {
-    window_.time_out();
-    const bool has_probed = std::ranges::any_of(
-        unacked_, [](const Piece& piece) { return piece.was_probe && !piece.was_sacked; });
-    began_with_probe_ = has_probed || (may_probe() && !is_tail_shut_out());
-    backoff_ = has_probed ? 1 : 0;
-  }
-  recovered_at_ = snd_nxt_;
-  heeds_errors_ = (timed_out_ && heeds_errors_) || !window_is_shut_;
-  timed_out_ = true;
-  backoff_ = std::min<uint8_t>(backoff_ + 1, kMostBackoff);
-}
-
-void TcpEnd::resend(Time now, Effects& effects) {
-  if (now - progress_at_ >= kDataPatience) return abandon(effects.gave_up);
-  if (unacked_.front().sent == kNever) return ask_for_window(now, effects);
-  if (is_linux()) time_out();
-  resend_at_ = now + (is_linux() ? std::min(measured_.wait(back_off()), kLongestTimeout) : timeout());
-  // Linux joins to the oldest segment those that it has sent since, as far as they fit.
-  const auto is_joined = [&](const Piece& piece) {
-    return !window_is_shut_ && piece.sent != kNever && !piece.was_sacked &&
-           piece.seq + piece.length - snd_una_ <= mss_;
-  };
-  const size_t count = is_linux() ? std::ranges::find_if_not(unacked_, is_joined) - unacked_.begin()
-                                  : std::min(unacked_.size(), kMostResentAtOnce);
-  for (size_t i = 0; i < std::max<size_t>(count, 1); ++i) send_piece(unacked_[i], now, effects);
-}
-
 void TcpEnd::resend_handshake(Time now, Effects& effects) {
   const bool is_client = state_ == State::kSynSent;
   if (now - progress_at_ >= (is_client ? kConnectPatience : kHalfOpenPatience))
     return abandon(effects.gave_up);
-  if (!is_linux()) {
-    resend_at_ = now + Duration{retransmit_us_};
-  } else {
-    resend_at_ = now + (is_client ? connect_timeout(backoff_ + 1) : 1s * (1 << backoff_));
-  }
+  const Duration linux_wait = is_client ? connect_timeout(backoff_ + 1) : 1s * (1 << backoff_);
+  arm(Timer::kTimeout, now, is_linux() ? linux_wait : timeout());
   backoff_ = std::min<uint8_t>(backoff_ + 1, kMostBackoff + 1);
   send_syn(now, effects);
 }
@@ -302,7 +242,7 @@ void TcpEnd::resend_handshake(Time now, Effects& effects) {
 void TcpEnd::abandon(bool& effect) {
   effect = true;
   state_ = State::kClosed;
-  resend_at_ = probe_at_ = ack_at_ = kNever;
+  timer_at_ = ack_at_ = kNever;
 }
 
 void TcpEnd::receive(const Message& message, Time now, Effects& effects) {
@@ -330,24 +270,13 @@ void TcpEnd::receive(const Message& message, Time now, Effects& effects) {
   }
 }
 
-// RFC 6069: an unreachable host shows that the loss was no congestion, and undoes one step of the back-off.
-void TcpEnd::receive_icmp(const Message& message, Time now, Effects& effects) {
-  if (message.seq != snd_una_) return;
-  if (state_ == State::kSynSent || state_ == State::kSynReceived) return abandon(effects.reset);
-  if (state_ != State::kOpen || message.kind != Message::Kind::kHostUnreachable || backoff_ == 0) return;
-  if (!heeds_errors_) return;
-  --backoff_;
-  resend_at_ = unacked_.front().sent + timeout();
-  if (resend_at_ <= now) resend(now, effects);
-}
-
 void TcpEnd::receive_connecting(const Message& message, Time now, Effects& effects) {
   if (!message.has(tcp::kAck)) return;
   if (message.ack != snd_nxt_) {
-    if (backoff_ <= 1) resend_at_ = std::min(resend_at_, now + kSynAfterBadAck);
+    if (backoff_ <= 1) timer_at_ = std::min(timer_at_, wheel_.fires(now, kSynAfterBadAck));
     if (message.has(tcp::kRst)) return;
     Tag& tag = emit(tcp::kRst, message.ack, now, effects).tag;
-    tag.retry = resend_at_;
+    tag.retry = timer_at_;
     // It has the number of the connection that drew it, and belongs to that one's server.
     if (message.tag.conn != kNoConn && message.tag.conn != conn_) tag.conn = message.tag.conn;
   } else if (message.has(tcp::kRst)) {
@@ -403,7 +332,9 @@ void TcpEnd::receive_open(const Message& message, Time now, Effects& effects) {
 }
 
 bool TcpEnd::is_in_window(const Message& message) const {
-  return !before(message.end_seq(), rcv_nxt_) && before(message.seq, rcv_nxt_ + kWindowBytes);
+  const uint32_t window =
+      state_ == State::kSynReceived ? UINT16_MAX : kWindowBytes;  // A SYN's is not scaled.
+  return !before(message.end_seq(), rcv_nxt_) && before(message.seq, rcv_nxt_ + window);
 }
 
 void TcpEnd::take_handshake(const Message& syn) {
@@ -430,6 +361,8 @@ void TcpEnd::take_progress(const Message& message, Time now) {
   if (is_sample) measure(now - unacked_.front().sent);
   const int was_in_flight = in_flight();
   const Time oldest_sent = unacked_.empty() ? kNever : unacked_.front().sent;
+  const std::optional<Piece> latest =
+      latest_of({unacked_.begin(), rest}, [&](const Piece& piece) { return proves_arrival(piece, now); });
   unacked_.erase(unacked_.begin(), rest);
   const bool recovers = timed_out_;
   timed_out_ = false;
@@ -439,36 +372,13 @@ void TcpEnd::take_progress(const Message& message, Time now) {
     window_.undo_timeout();
   } else if (recovers) {
     for (Piece& piece : unacked_) {
-      if (piece.sent < oldest_sent) piece.give_up_for_lost();
+      if (piece.sent < oldest_sent && !piece.was_sacked) piece.give_up_for_lost();
     }
   } else {
     window_.acknowledge(was_in_flight - in_flight(), was_in_flight);
   }
-  if (unacked_.empty()) {
-    resend_at_ = probe_at_ = kNever;
-    return;
-  }
-  // While ACKs keep coming, however late, nothing times out.
-  const Time sent = std::min(unacked_.front().sent, now);
-  resend_at_ = (recovers || sent <= now - timeout() ? now : sent) + timeout();
-  plan_probe(now);
-}
-
-// As RACK has it, a segment is lost if a later one has arrived and it has had a round trip to.
-void TcpEnd::take_sack(const Message& message, Time now) {
-  // The answer to a probe proves nothing if it is quicker than any round trip so far.
-  Piece* sacked = std::ranges::find(unacked_, message.sack_end, &Piece::end);
-  if (sacked != unacked_.end()) sacked->was_sacked = true;
-  if (sacked != unacked_.end() && sacked->was_probe && now - sacked->sent < Duration{least_trip_us_}) return;
-  for (Piece& piece : unacked_) {
-    if (piece.end() == message.sack_end) piece.takes_window = piece.is_lost = false;
-    if (!before(piece.end(), message.sack_end) || piece.sent > now - rtt()) continue;
-    piece.give_up_for_lost();
-    probe_at_ = kNever;
-    if (before(piece.seq, recovered_at_)) continue;
-    recovered_at_ = snd_nxt_;
-    window_.cut();
-  }
+  restart_timer(now);
+  if (is_linux() && latest && !(recovers && message.tag.acks_original)) find_losses(*latest, now);
 }
 
 void TcpEnd::take_data(const Message& message, Time now, Effects& effects) {
@@ -480,7 +390,8 @@ void TcpEnd::take_data(const Message& message, Time now, Effects& effects) {
   got_original_ = !message.tag.is_resend;
   // Linux also answers a segment at once that comes after a timeout's silence.
   const bool is_plain = piece.seq == rcv_nxt_ && !out_of_order_ && got_original_;
-  ack_at_ = std::min(ack_at_, is_plain && !(piece.is_fin && fin_queued_) ? now + kDelayedAck : now);
+  plan_ack(now);
+  if (!is_plain || (piece.is_fin && fin_queued_)) ack_at_ = now;
   if (!before(rcv_nxt_, piece.end())) return;
   if (message.tag.conn != conn_ || fin_received_) {
     effects.stream_error = true;
@@ -504,7 +415,11 @@ void TcpEnd::deliver(const Piece& piece, Time now, Effects& effects) {
   // Segments are always resent whole, so one that straddles another was changed on its way.
   if (piece.seq != rcv_nxt_) effects.stream_error = true;
   rcv_nxt_ = piece.end();
-  if (!effects.delivery) effects.delivery = Delivery{piece.written, now, first_timeout(of_path_)};
+  if (!effects.delivery)
+    effects.delivery = Delivery{.written = piece.written,
+                                .delivered = now,
+                                .first_retry = first_wait(of_path_),
+                                .is_fin = piece.is_fin};
   if (piece.is_last) effects.got_last = true;
   if (piece.is_fin) fin_received_ = effects.peer_closed = true;
 }

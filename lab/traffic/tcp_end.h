@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "lab/traffic/congestion.h"
 
@@ -39,7 +40,7 @@ class TcpEnd {
       __builtin_prefetch(unacked_.data() + at);
   }
   void set_rtt(Duration rtt) { rtt_us_ = static_cast<uint32_t>(rtt.count()); }
-  Time deadline() const { return std::min(std::min(resend_at_, probe_at_), ack_at_); }
+  Time deadline() const { return std::min(timer_at_, ack_at_); }
   // Both FINs have been acknowledged, or the connection was reset or given up.
   bool is_finished() const { return state_ == State::kTimeWait || state_ == State::kClosed; }
   bool is_reset_by(const Message& message) const {
@@ -47,11 +48,18 @@ class TcpEnd {
   }
   // The oldest byte that the peer is not known to have, as if it were delivered `now`.
   std::optional<Delivery> undelivered(Time now) const;
+  // That byte's tries, if it has waited for long enough to be late.
+  std::optional<LongWait> long_wait(Time now) const;
 
  private:
   enum class State : uint8_t { kClosed, kSynSent, kSynReceived, kOpen, kTimeWait };
+  // As in Linux, one timer serves for all of these.
+  enum class Timer : uint8_t { kTimeout, kProbe, kReordering };
 
   static constexpr Duration kLongestTimeout = 120s;
+  static constexpr uint8_t kMostBackoff = 10;
+
+  static bool before(uint32_t a, uint32_t b) { return static_cast<int32_t>(a - b) < 0; }
 
   struct Piece {
     uint32_t seq = 0;
@@ -67,6 +75,10 @@ class TcpEnd {
     Time sent = kNever;
 
     uint32_t end() const { return seq + length + (is_fin ? 1 : 0); }
+    bool is_on_its_way() const { return sent != kNever && !is_lost && !was_sacked; }
+    bool left_before(const Piece& other) const {
+      return sent != other.sent ? sent < other.sent : before(seq, other.seq);
+    }
     void give_up_for_lost() {
       is_lost = sent != kNever;
       takes_window = false;
@@ -76,31 +88,38 @@ class TcpEnd {
   Duration rtt() const { return Duration{rtt_us_}; }
   Duration since_syn(Time now) const { return now - progress_at_ - Duration{syn_after_us_}; }
   bool is_linux() const { return retransmit_us_ == 0; }
-  Duration first_timeout(const RoundTrips& trips) const;
-  BackOff back_off() const { return {rtt(), backoff_, began_with_probe_}; }
   Duration timeout(const RoundTrips& trips) const;
   Duration timeout() const { return timeout(measured_); }
+  Duration until_timeout(Time now) const { return unacked_.front().sent + timeout() - now; }
+  Duration first_wait(const RoundTrips& trips) const;
   Duration handshakes_cost() const;
   void measure_handshake(Duration sample);
   void measure(Duration sample);
   int in_flight() const;
   uint32_t bare_seq() const;
   void transmit(Time now, Effects& effects);
+  void send_new(Piece& piece, Time now, Effects& effects);
   Message& emit(uint8_t flags, uint32_t seq, Time now, Effects& effects);
   void send_syn(Time now, Effects& effects);
   void send_piece(Piece& piece, Time now, Effects& effects);
   void send_ack(Time now, Effects& effects);
+  void plan_ack(Time now);
+  void note_data_sent(Time now) { is_interactive_ = is_interactive_ || now - kDelayedAck < received_at_; }
   void challenge(Time now, Effects& effects);
   bool may_challenge(Time now);
   void queue(uint16_t length, bool is_last, Time now, Effects& effects);
+  Time retry_time(Time now) const { return std::max(now, timer_at_ - handshakes_cost()); }
+  void arm(Timer timer, Time now, Duration wait);
+  void disarm();
+  void arm_timeout(Time now);
+  void arm_probe(Time now);
+  void put_probe_off(bool is_alone, Time now);
+  void restart_timer(Time now);
   bool may_probe() const;
-  bool is_tail_shut_out() const { return window_is_shut_ && unacked_.size() > 1; }
-  Time probe_time(Time now) const;
-  Time retry_time(Time now, Duration handshake_cost) const;
-  void plan_probe(Time now);
   void probe(Time now, Effects& effects);
   void ask_for_window(Time now, Effects& effects);
   void time_out();
+  void end_reordering(Time now, Effects& effects);
   void resend(Time now, Effects& effects);
   void resend_handshake(Time now, Effects& effects);
   void abandon(bool& effect);
@@ -114,12 +133,16 @@ class TcpEnd {
   void take_ack(const Message& message, Time now, Effects& effects);
   void take_progress(const Message& message, Time now);
   void take_sack(const Message& message, Time now);
+  bool proves_arrival(const Piece& piece, Time now) const;
+  static std::optional<Piece> latest_of(std::span<const Piece> pieces,
+                                        absl::FunctionRef<bool(const Piece&)> counts);
+  void find_losses(const Piece& arrived, Time now);
+  void declare_lost(Piece& piece);
   void take_data(const Message& message, Time now, Effects& effects);
   void deliver(const Piece& piece, Time now, Effects& effects);
 
-  bool stays_smooth(Time now) const { return is_smooth_ && now < std::min(resend_at_, probe_at_); }
-  Duration smooth_timeout(const RoundTrips& trips) const;
-  void plan_probe_smoothly(Time now);
+  bool stays_smooth(Time now) const { return is_smooth_ && now < timer_at_; }
+  void fill_in_ack(Time now, Message& message);
   void take_ack_smoothly(uint32_t ack, Time now);
 
   ConnId conn_ = kNoConn;
@@ -139,21 +162,24 @@ class TcpEnd {
   CongestionWindow window_;
   uint16_t mss_ = 0;
   uint16_t sent_ = 0;
+  uint16_t timer_due_ = 0;
   State state_ = State::kClosed;
+  Timer timer_ = Timer::kTimeout;
+  TimerWheel wheel_;
   uint8_t backoff_ = 0;  // In the handshake, the number of tries.
   bool is_smooth_ : 1 = false;
   bool has_loss_probe_ : 1 = false;
   bool writes_marks_ : 1 = false;
   bool timed_out_ : 1 = false;
   bool window_is_shut_ : 1 = false;
-  bool heeds_errors_ : 1 = false;  // It has timed out with the window open.
-  bool began_with_probe_ : 1 = false;
-  bool got_original_ : 1 = false;  // The last segment that came was no resend.
+  bool heeds_errors_ : 1 = false;    // It has timed out with the window open.
+  bool got_original_ : 1 = false;    // The last segment that came was no resend.
+  bool is_interactive_ : 1 = false;  // It has answered data with data, so its ACKs wait for a ride.
   bool fin_queued_ : 1 = false;
   bool fin_received_ : 1 = false;
-  Time resend_at_ = kNever;
-  Time probe_at_ = kNever;
+  Time timer_at_ = kNever;
   Time ack_at_ = kNever;
+  Time received_at_ = Time::min();  // The last data.
   Time challenged_at_ = Time::min();
   Time peer_retry_;   // When the peer will resend what an ACK now would acknowledge.
   Time progress_at_;  // When the handshake began, or the last ACK took something.

@@ -5,13 +5,12 @@
 namespace ff::lab {
 
 void TcpEnd::review() {
-  const auto is_on_its_way = [](const Piece& piece) {
-    return piece.takes_window && piece.sent != kNever && !piece.is_lost && !piece.was_resent &&
-           !piece.was_sacked;
+  const auto is_untroubled = [](const Piece& piece) {
+    return piece.takes_window && piece.is_on_its_way() && !piece.was_resent;
   };
   is_smooth_ = state_ == State::kOpen && !fin_queued_ && !fin_received_ && is_linux() && !timed_out_ &&
                backoff_ == 0 && !window_is_shut_ && !out_of_order_ && recovered_at_ == snd_una_ &&
-               conn_ != kNoConn && std::ranges::all_of(unacked_, is_on_its_way);
+               conn_ != kNoConn && std::ranges::all_of(unacked_, is_untroubled);
 }
 
 bool TcpEnd::can_write_smoothly(size_t bytes, Time now) const {
@@ -20,34 +19,34 @@ bool TcpEnd::can_write_smoothly(size_t bytes, Time now) const {
          std::ssize(unacked_) < std::min(window_.segments(), kMostInFlight);
 }
 
-Duration TcpEnd::smooth_timeout(const RoundTrips& trips) const {
-  return std::min(trips.timeout({rtt()}), kLongestTimeout);
-}
-
-void TcpEnd::plan_probe_smoothly(Time now) { probe_at_ = has_loss_probe_ ? probe_time(now) : kNever; }
-
 [[gnu::flatten]] void TcpEnd::write_smoothly(size_t bytes, Time now, Message& message) {
-  const Duration wait = smooth_timeout(measured_);
   const bool is_alone = unacked_.empty();
-  if (is_alone) {
-    if (now - std::exchange(progress_at_, now) > wait) window_.restart_after_idle();
-    resend_at_ = now + wait;
-  }
+  if (is_alone && now - std::exchange(progress_at_, now) > timeout()) window_.restart_after_idle();
   Piece& piece = unacked_.emplace_back();
   piece.seq = snd_nxt_;
   piece.length = static_cast<uint16_t>(bytes);
   piece.takes_window = true;
   piece.written = piece.sent = now;
-  plan_probe_smoothly(now);
+  if (has_loss_probe_) {
+    put_probe_off(is_alone, now);
+  } else if (is_alone) {
+    arm(Timer::kTimeout, now, timeout());
+  }
 
-  ack_smoothly(now, message);
+  note_data_sent(now);
+  fill_in_ack(now, message);
   message.flags = tcp::kAck | tcp::kPsh;
   message.length = static_cast<uint16_t>(bytes);
-  message.tag.retry = retry_time(now, wait - smooth_timeout(of_path_));
+  message.tag.retry = retry_time(now);
   snd_nxt_ += bytes;
 }
 
 void TcpEnd::ack_smoothly(Time now, Message& message) {
+  is_interactive_ = false;
+  fill_in_ack(now, message);
+}
+
+void TcpEnd::fill_in_ack(Time now, Message& message) {
   ack_at_ = kNever;
   message.flags = tcp::kAck;
   message.has_marks = writes_marks_;
@@ -72,7 +71,7 @@ void TcpEnd::ack_smoothly(Time now, Message& message) {
   if (message.length > 0) {
     peer_retry_ = tag.retry;
     got_original_ = true;
-    ack_at_ = std::min(ack_at_, now + kDelayedAck);
+    plan_ack(now);
     rcv_nxt_ += message.length;
   }
   if (message.ack != snd_una_) take_ack_smoothly(message.ack, now);
@@ -89,15 +88,12 @@ void TcpEnd::take_ack_smoothly(uint32_t ack, Time now) {
   if (ack == snd_nxt_) {
     window_.acknowledge(was_in_flight, was_in_flight);
     unacked_.clear();
-    resend_at_ = probe_at_ = kNever;
+    disarm();
     return;
   }
   unacked_.erase(unacked_.begin(), std::ranges::find_if_not(unacked_, is_taken));
   window_.acknowledge(was_in_flight - static_cast<int>(unacked_.size()), was_in_flight);
-  const Duration wait = smooth_timeout(measured_);
-  const Time sent = std::min(unacked_.front().sent, now);
-  resend_at_ = (sent <= now - wait ? now : sent) + wait;
-  plan_probe_smoothly(now);
+  has_loss_probe_ ? arm_probe(now) : arm_timeout(now);
 }
 
 }  // namespace ff::lab

@@ -230,19 +230,60 @@ TEST(Checker, ClientsDoNotMultiplyTheirLoadWhenTheFabricIsSlow) {
   EXPECT_LT(slow.run()[Count::kPacketsOffered], StandIn(scenario).run()[Count::kPacketsOffered] * 1.2);
 }
 
+Scenario on_bad_links(Scenario scenario, double slowest_router_ms) {
+  scenario.topology.convergence_ms = Distribution::uniform(0, slowest_router_ms);
+  scenario.topology.loss = 0.02;
+  scenario.topology.jitter_ms = 15;
+  scenario.traffic[0].new_per_s = 200;
+  scenario.traffic[0].lifetime_ms = Distribution::exponential(2000);
+  scenario.traffic[0].packets_per_s = Distribution::uniform(0.2, 20);
+  return scenario;
+}
+
+// The stand-in only steers packets, which is perfect for clients that nothing can hasten.
+Scenario with_own_timer(Scenario scenario) {
+  scenario.traffic[0].retransmit_ms = 280;
+  return scenario;
+}
+
 TEST(Checker, PerfectFabricIsNotChargedWhateverTheRouterAndTheLinksDo) {
-  for (Scenario scenario : {site_loss(), over_udp(site_loss())}) {
-    scenario.topology.convergence_ms = Distribution::uniform(0, 1800);
-    scenario.topology.loss = 0.02;
-    scenario.topology.jitter_ms = 15;
-    scenario.traffic[0].new_per_s = 200;
-    scenario.traffic[0].lifetime_ms = Distribution::exponential(2000);
-    scenario.traffic[0].packets_per_s = Distribution::uniform(0.2, 20);
+  for (Scenario scenario :
+       {on_bad_links(with_own_timer(site_loss()), 1800), on_bad_links(over_udp(site_loss()), 1800),
+        on_bad_links(small_scenario(), 1800)}) {
     for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
       const Figures figures = StandIn(scenario).run();
       EXPECT_EQ(figures.violations(), 0) << examples(figures);
     }
   }
+}
+
+TEST(Checker, BehindSlowRoutersAFabricThatDoesNotHastenLinuxIsLateButNothingElse) {
+  Scenario scenario = on_bad_links(site_loss(), 1800);
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+    const Figures figures = StandIn(scenario).run();
+    EXPECT_THAT(violations(figures), ElementsAre(0, Gt(5), 0, 0, 0));
+    EXPECT_GT(excused(figures, Reason::kRouterConvergence), figures[Count::kLate]);
+  }
+}
+
+// The router takes two resends. A nudge can draw the third after three timeouts, which are 850 ms for a near
+// client and over 1,100 ms for a far one.
+TEST(Checker, ALoneSegmentIsExcusedOnlyIfNoNudgeCouldBeInTime) {
+  const auto run = [](double site_rtt_ms) {
+    Scenario scenario = silent(site_loss(950));
+    scenario.topology.site_rtt_ms = {
+        {0, site_rtt_ms, site_rtt_ms}, {site_rtt_ms, 0, site_rtt_ms}, {site_rtt_ms, site_rtt_ms, 0}};
+    scenario.traffic[0].connections = 3000;
+    scenario.traffic[0].new_per_s = 0;
+    scenario.traffic[0].packets_per_s = Distribution::constant(0.5);
+    return StandIn(lasting(scenario)).run();
+  };
+  const Figures near = run(50);
+  EXPECT_GT(near[Count::kLate], 10);
+  EXPECT_EQ(excused(near, Reason::kRouterConvergence), 0);
+  const Figures far = run(120);
+  EXPECT_EQ(far.violations(), 0) << examples(far);
+  EXPECT_GT(excused(far, Reason::kRouterConvergence), 10);
 }
 
 TEST(Checker, AnExcusedStallDoesNotCoverALaterOne) {
@@ -487,25 +528,30 @@ TEST(Checker, DoesNotExcuseADropInTheFabricAfterTheRouterHasConverged) {
   }
 }
 
-// Every forwarder is killed for 500 ms, and announces itself this long after its restart.
-Figures run_blackout(Duration announces_after) {
-  Scenario scenario = small_scenario();
+// Every forwarder is killed for a time, and announces itself this long after its restart.
+Figures run_blackout(Scenario scenario, Duration length, Duration announces_after) {
   for (int site = 0; site < 3; ++site) {
-    scenario.events.push_back(
-        {.action = Action::kForwarderCrash, .at_ms = 1000, .site = site, .forwarder = 0, .for_ms = 500});
+    scenario.events.push_back({.action = Action::kForwarderCrash,
+                               .at_ms = 1000,
+                               .site = site,
+                               .forwarder = 0,
+                               .for_ms = to_ms(length)});
   }
   StandIn fabric(scenario);
-  fabric.at(1501ms + announces_after, [&] {
+  fabric.at(1001ms + length + announces_after, [&] {
     for (int site = 0; site < 3; ++site) fabric.announce(site, Announcement::kPreferred);
   });
   return fabric.run();
 }
 
 TEST(Checker, NoRouteIsAnExcuseOnlyWhileNoForwarderRuns) {
-  const Figures prompt = run_blackout(25ms);
-  EXPECT_EQ(prompt.violations(), 0) << examples(prompt);
-  EXPECT_GT(excused(prompt, Reason::kRouterConvergence), 100);
-  EXPECT_GT(run_blackout(900ms)[Count::kLate], 20);
+  for (const auto& [scenario, length] :
+       {std::pair(with_own_timer(small_scenario()), 500ms), std::pair(lasting(small_scenario()), 750ms)}) {
+    const Figures prompt = run_blackout(scenario, length, 25ms);
+    EXPECT_GT(excused(prompt, Reason::kRouterConvergence), 100);
+    EXPECT_EQ(prompt.violations(), 0) << examples(prompt);
+    EXPECT_GT(run_blackout(scenario, length, 1300ms)[Count::kLate], 20);
+  }
 }
 
 TEST(Checker, AResetIsRightOnlyAfterAnOutageOfOverASecond) {
@@ -545,7 +591,7 @@ TEST(Checker, AfterALongOutageGoingOnIsRightAndHangingIsNot) {
 TEST(Checker, ACutLinkThatCouldHaveBeenBypassedIsNoExcuse) {
   const Figures figures =
       StandIn(with(small_scenario(),
-                   {.action = Action::kLinkCut, .at_ms = 1000, .site = 0, .peer = 1, .for_ms = 900}))
+                   {.action = Action::kLinkCut, .at_ms = 1000, .site = 0, .peer = 1, .for_ms = 1000}))
           .run();
   EXPECT_GT(figures[Count::kLate], 20);
 }

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "lab/check/judge.h"
 #include "tests/lab/stand_in.h"
 
@@ -193,12 +195,78 @@ TEST_F(FarPlayer, APacketThatASplitTakesDoesNotWaitForItsFrozenServer) {
 }
 
 TEST_F(FarPlayer, AResendIsLostToAFaultOnlyWhileItIsOnItsWay) {
+  story_.convergence = 300ms;
   lose(0ms, 280ms);
   lose(280ms, 840ms);
   happen({.action = Action::kSiteDown, .site = 1}, 900ms);
   EXPECT_FALSE(excuses_delivery(1200ms));
   happen({.action = Action::kForwarderCrash, .site = 1, .forwarder = 0}, 870ms);
   EXPECT_TRUE(excuses_delivery(1200ms));
+}
+
+TEST_F(FarPlayer, AProbeMayPutTheFirstResendOffByATimeoutButNoLaterOne) {
+  lose(0ms, 280ms);
+  lose(800ms, 1400ms);
+  EXPECT_FALSE(excuses_delivery(1440ms));
+  lose(560ms, 600ms);
+  EXPECT_FALSE(excuses_delivery(1440ms));
+  story_.trouble->losses.back().retry = kStart + 800ms;
+  EXPECT_TRUE(excuses_delivery(1440ms));
+}
+
+// Site 1 is lost as the player writes. Its timeout is 350 ms, so its probe leaves at 350 ms, its first
+// timeout at 700 ms, and a nudge can bring on a third try from 1,050 ms.
+class BehindASlowRouter : public FarPlayer {
+ protected:
+  void lose_site(Duration convergence, Duration writes_again_after) {
+    story_.convergence = convergence;
+    story_.established = kStart - 5s;
+    happen({.action = Action::kSiteDown, .site = 1}, 0ms);
+    story_.note_loss({kStart, kStart, kStart + 350ms, Reason::kRouterConvergence});
+    story_.note_long_wait(
+        {kStart, kStart + writes_again_after, {kStart + 350ms, kStart + 700ms}, kStart + 1050ms});
+  }
+};
+
+TEST_F(BehindASlowRouter, AnyByteIsExcusedIfTheRouterAndTheWayAlonePassItsDeadline) {
+  lose_site(1030ms, 100ms);
+  EXPECT_TRUE(excuses_delivery(1500ms));
+  EXPECT_FALSE(excuses_delivery(2100ms)) << "the promise holds from the router's move";
+}
+
+TEST_F(BehindASlowRouter, ALoneSegmentIsExcusedIfItsFirstTryAfterTheGapIsTooLate) {
+  lose_site(800ms, 1100ms);
+  EXPECT_TRUE(excuses_delivery(1440ms));
+  EXPECT_FALSE(excuses_delivery(1440ms, /*is_to_server=*/false));
+}
+
+TEST_F(BehindASlowRouter, ButNotIfItsClientWroteAgainBeforeTheDeadline) {
+  lose_site(800ms, 900ms);
+  story_.note_loss({kStart, kStart + 350ms, kStart + 700ms, Reason::kRouterConvergence});
+  story_.note_loss({kStart, kStart + 700ms, kStart + 1400ms, Reason::kRouterConvergence});
+  EXPECT_FALSE(excuses_delivery(1440ms));
+}
+
+// The real probe left at 680 ms, and the real timeout at 1,360 ms.
+TEST_F(BehindASlowRouter, NorIfOnlyAWaitForVotesMadeItsTimerTooLong) {
+  lose_site(710ms, 2s);
+  story_.note_loss({kStart, kStart + 680ms, kStart + 1030ms, Reason::kRouterConvergence});
+  EXPECT_FALSE(excuses_delivery(1400ms));
+}
+
+TEST_F(FarPlayer, ALateFinIsAViolationAndIsCountedApartOnlyIfNoByteWasLate) {
+  story_.ending = Ending::kClosed;
+  story_.ended = kStart + 5s;
+  const auto late_and_fins = [&] {
+    Judge judge(scenario_, false);
+    judge.sentence(story_, record_);
+    const nlohmann::ordered_json report = judge.figures().to_json(1s);
+    return std::pair<int, int>(report["violations"]["late"], report["connections"]["late_fins"]);
+  };
+  story_.note_delivery({.written = kStart + 2s, .delivered = kStart + 3100ms, .is_fin = true});
+  EXPECT_EQ(late_and_fins(), std::pair(1, 1));
+  story_.note_delivery({.written = kStart, .delivered = kStart + 1100ms});
+  EXPECT_EQ(late_and_fins(), std::pair(1, 0));
 }
 
 // Site 2 is the only way round a cut between the player's site and the server's.
@@ -254,8 +322,8 @@ TEST_F(SlowResender, IsExcusedIfAQuickOnesResendsWouldHaveMetTheCutToo) {
   EXPECT_TRUE(is_excused_by_a_split_of(900));
 }
 
-// Its resends come after 280 and 840 ms.
-TEST_F(SlowResender, ButNotIfOneOfThemWouldHavePassed) { EXPECT_FALSE(is_excused_by_a_split_of(600)); }
+// Its resends come after 280, 560 and 1,120 ms.
+TEST_F(SlowResender, ButNotIfOneOfThemWouldHavePassed) { EXPECT_FALSE(is_excused_by_a_split_of(500)); }
 
 TEST_F(SlowResender, NorIfItHasMoved) {
   story_.moved = true;

@@ -1,6 +1,7 @@
 // Plays the same packets to the emulated client and to the kernel's TCP, and expects the same answers at the
 // same times. A stall of 50 ms changes the kernel's answers, so ctest compares with a recording of them.
 // `--gtest_filter='Live/*'` asks the running kernel, and with RECORD=1 renews the recording.
+// That is of Linux 7.3 with HZ=250.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -9,8 +10,7 @@
 #include <fstream>
 
 #include "io/descriptor.h"
-#include "tests/linux_tcp/subjects.h"
-#include "tests/linux_tcp/transcript.h"
+#include "tests/linux_tcp/dialogue.h"
 
 namespace ff::lab {
 namespace {
@@ -19,141 +19,66 @@ using tcp::kAck;
 using tcp::kRst;
 using tcp::kSyn;
 
-constexpr uint32_t kServerIsn = 1000000;
-
-// The server's side of a script. Sequence numbers count from each side's first, and a wait from the packet
-// before it, either way.
-class Dialogue : public Transcript {
- public:
-  Dialogue(Subject& subject, Tuple tuple) : client(subject), tuple_(tuple) {
-    client.connect();
-    isn_ = client.next(client.now() + 1s).value().seq;
-    cue_ = client.now();
-  }
-
-  void accept() {
-    send(kSyn | kAck, 0, 1);
-    listen(50ms);
-  }
-
-  void send(uint8_t flags, int32_t seq, int32_t ack, uint16_t length = 0) {
-    cue_ = client.now();
-    client.receive({.tuple = tuple_,
-                    .flags = flags,
-                    .length = length,
-                    .mss = 1460,
-                    .seq = kServerIsn + seq,
-                    .ack = isn_ + ack});
-  }
-
-  void sack(uint32_t to) {
-    cue_ = client.now();
-    Message message{.tuple = tuple_, .flags = kAck, .seq = kServerIsn + 1, .ack = isn_ + 1};
-    message.has_sack = true;
-    message.sack_end = isn_ + to;
-    client.receive(message);
-  }
-
-  void shut_window(bool shuts) {
-    cue_ = client.now();
-    Message message{.tuple = tuple_, .flags = kAck, .seq = kServerIsn + 1, .ack = isn_ + 1};
-    message.shuts_window = shuts;
-    client.receive(message);
-  }
-
-  void unreachable(uint32_t quoted_seq) {
-    cue_ = client.now();
-    client.receive({.tuple = tuple_, .kind = Message::Kind::kHostUnreachable, .seq = isn_ + quoted_seq});
-  }
-
-  void write(size_t bytes) {
-    cue_ = client.now();
-    client.write(bytes);
-  }
-
-  void listen(Duration time) {
-    const Time deadline = client.now() + time;
-    std::optional<Message> last;
-    while (std::optional<Message> message = client.next(deadline)) {
-      // The emulated client resends at one instant what the kernel joins in one segment.
-      if (last && message->tag.is_resend && client.now() == cue_ && last->end_seq() == message->seq) {
-        message->seq = last->seq;
-        message->length += last->length;
-        cue_ -= waits.back();
-        lines.pop_back();
-        waits.pop_back();
-      }
-      last = message;
-      note(fmt::format("{}{} seq {} ack {} length {}", message->has(kSyn) ? "SYN" : "",
-                       message->has(kRst) ? "RST" : "", message->seq - isn_,
-                       message->has(kAck) ? message->ack - kServerIsn : 0, message->length));
-    }
-    add(client.has_failed() ? "failed" : "alive", {});
-  }
-
-  Subject& client;
-
- private:
-  void note(const std::string& line) {
-    add(line, client.now() - cue_);
-    cue_ = client.now();
-  }
-
-  Tuple tuple_;
-  uint32_t isn_ = 0;
-  Time cue_;
-};
-
 enum class Linux : uint8_t { kRecorded, kLive };
+
+using Script = std::function<void(Dialogue&)>;
 
 // The second parameter says whether the client uses IPv6.
 class Agreement : public testing::TestWithParam<std::tuple<Linux, bool>> {
  protected:
   static Tuple tuple() { return {.address = 0x10000001, .port = 40000, .is_v6 = std::get<bool>(GetParam())}; }
 
-  static Transcript of_linux(const std::function<Transcript(Subject&)>& play) {
+  static bool is_live() { return std::get<Linux>(GetParam()) == Linux::kLive; }
+
+  Transcript of_linux(const Script& script) const {
     std::string name = testing::UnitTest::GetInstance()->current_test_info()->name();
     std::ranges::replace(name, '/', '.');
     const std::string path = fmt::format("{}/tests/linux_tcp/recorded/{}", SOURCE_DIR, name);
-    if (std::get<Linux>(GetParam()) == Linux::kRecorded) return Transcript::read(path);
-    Transcript live = play(*kernel_client(tuple()));
+    if (!is_live()) return Transcript::read(path);
+    Transcript live = play(script, *kernel_client(tuple(), probes_));
     if (std::getenv("RECORD") != nullptr) live.write(path);
     return live;
   }
 
-  static void expect_the_later_schedule(Duration handshake, Duration path);
-
-  // Without the probe Linux keeps the plain schedule, which is the later one after a quick handshake.
-  void SetUp() override { allow_tail_loss_probes(false); }
-  static void allow_tail_loss_probes(bool allowed) {
-    std::ofstream("/proc/sys/net/ipv4/tcp_early_retrans") << (allowed ? 3 : 0);
+  static Transcript play(const Script& script, Subject& client) {
+    Dialogue dialogue(client, tuple());
+    script(dialogue);
+    return {dialogue.lines, dialogue.waits};
   }
 
+  // Nobody knows where the kernel's timer wheel stood, so this tries every position of the emulated one.
+  Transcript closest_to(const Transcript& theirs, const Script& script) const {
+    std::vector<Transcript> all;
+    for (Duration phase{}; phase < 256ms; phase += 1ms)
+      all.push_back(play(script, *emulated_client(tuple(), probes_, phase)));
+    return std::ranges::min(all, {}, [&](const Transcript& ours) { return ours.distance_from(theirs); });
+  }
+
+  void allow_tail_loss_probes() { probes_ = true; }
+
   // `packets` guards against two clients that agree by saying nothing.
-  static void expect(const std::function<void(Dialogue&)>& script, size_t packets, bool fails) {
-    const auto play = [&](Subject& client) {
-      Dialogue dialogue(client, tuple());
-      script(dialogue);
-      return Transcript{dialogue.lines, dialogue.waits};
-    };
-    const Transcript ours = play(*emulated_client(tuple()));
-    const Transcript theirs = of_linux(play);
+  void expect(const Script& script, size_t packets, bool fails) const {
+    const Transcript theirs = of_linux(script);
+    const Transcript ours = closest_to(theirs, script);
 
     ASSERT_EQ(ours.lines, theirs.lines);
     EXPECT_EQ(std::ranges::count_if(ours.lines, [](const std::string& line) { return line.size() > 6; }),
               packets);
     EXPECT_EQ(ours.lines.back(), fails ? "failed" : "alive");
     for (size_t i = 0; i < ours.waits.size(); ++i) {
-      // The kernel's timer wheel rounds up by as much as an eighth.
-      EXPECT_NEAR(to_ms(theirs.waits[i]), to_ms(ours.waits[i]), 80 + to_ms(ours.waits[i]) / 6)
-          << ours.lines[i];
+      // Now and then the kernel is a tick late with a timer. The running kernel may have another HZ, and a
+      // busy machine.
+      const double margin_ms = is_live() ? 80 + to_ms(ours.waits[i]) / 6 : 10;
+      EXPECT_NEAR(to_ms(theirs.waits[i]), to_ms(ours.waits[i]), margin_ms) << ours.lines[i];
     }
   }
+
+ private:
+  bool probes_ = false;
 };
 
 TEST_P(Agreement, SynSchedule) {
-  if (std::get<Linux>(GetParam()) == Linux::kLive &&
-      !std::filesystem::exists("/proc/sys/net/ipv4/tcp_syn_linear_timeouts")) {
+  if (is_live() && !std::filesystem::exists("/proc/sys/net/ipv4/tcp_syn_linear_timeouts")) {
     GTEST_SKIP() << "Linux has resent SYNs as the emulated clients do only since 6.5";
   }
   expect([](Dialogue& d) { d.listen(8500ms); }, 6, false);
@@ -217,47 +142,209 @@ TEST_P(Agreement, TheFirstTimeoutIsThreeTimesTheFirstRoundTrip) {
       3, false);
 }
 
-// When a lone segment is resent, counted from its first sending.
-Transcript resends_after(Duration handshake, Duration path, Subject& client, Tuple tuple) {
-  client.set_path(path);
-  Dialogue d(client, tuple);
-  d.listen(handshake);
-  d.accept();
+TEST_P(Agreement, ALoneSegmentsFirstResendIsAProbeAndEachTimerFiresAtItsBucketsEnd) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.listen(190ms);
+        d.accept();
+        d.write(10);
+        d.listen(5500ms);
+      },
+      6, false);
+}
+
+TEST_P(Agreement, AfterAQuickHandshakeToo) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.listen(30ms);
+        d.accept();
+        d.write(10);
+        d.listen(1400ms);
+      },
+      5, false);
+}
+
+// An old connection's next byte.
+constexpr uint32_t kOld = Dialogue::kRounds + 1;
+constexpr size_t kOldPackets = Dialogue::kRounds + 1;
+
+void write_twice(Dialogue& d, Duration between) {
   d.write(10);
-  const Time sent = client.now();
-  Transcript resends;
-  for (client.next(sent + 1s); resends.waits.size() < 3 && client.next(sent + 5s);) {
-    resends.add("resend", client.now() - sent);
-  }
-  return resends;
+  d.listen(between);
+  d.write(1);
 }
 
-// Linux's first resend is a probe and no back-off, so its second and third are sooner than a doubling gives.
-void Agreement::expect_the_later_schedule(Duration handshake, Duration path) {
-  const auto play = [&](Subject& client) { return resends_after(handshake, path, client, tuple()); };
-  const std::vector<Duration> ours = play(*emulated_client(tuple())).waits;
-  const std::vector<Duration> theirs = of_linux(play).waits;
-  ASSERT_EQ(ours.size(), 3);
-  ASSERT_EQ(theirs.size(), 3);
-  for (int i = 0; i < 3; ++i) {
-    const Duration plain = (path + 200ms) * ((2 << i) - 1);
-    EXPECT_GE(ours[i], plain) << i;
-    EXPECT_NEAR(to_ms(std::max(theirs[i], plain)), to_ms(ours[i]), 80 + to_ms(ours[i]) / 6) << i;
-  }
+TEST_P(Agreement, AnOldConnectionProbesWithItsNewestSegmentAndTheTimeoutCountsAnew) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(80ms);
+        write_twice(d, 50ms);
+        d.listen(1500ms);
+      },
+      kOldPackets + 5, false);
 }
 
-TEST_P(Agreement, EachResendComesAtLinuxsTimeIfThatIsLaterThanThePlainSchedules) {
-  allow_tail_loss_probes(true);
-  expect_the_later_schedule(190ms, 20ms);
+TEST_P(Agreement, OnALongPathTheProbeComesInTheTimeoutsPlaceAndSpoilsTheSackOnItsWay) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(230ms);
+        write_twice(d, 330ms);
+        d.listen(230ms);
+        d.sack(kOld + 11);
+        d.listen(700ms);
+      },
+      kOldPackets + 4, false);
 }
 
-TEST_P(Agreement, AndAtThePlainSchedulesIfThatIsLater) {
-  allow_tail_loss_probes(true);
-  expect_the_later_schedule(125ms, 60ms);
+TEST_P(Agreement, ALaterSegmentsSackBringsTheLostOneAtOnce) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(120ms);
+        write_twice(d, 60ms);
+        d.listen(120ms);
+        d.sack(kOld + 11);
+        d.listen(500ms);
+      },
+      kOldPackets + 4, false);
+}
+
+TEST_P(Agreement, ButOneThatLeftJustBeforeItGetsAQuarterOfARoundTripMore) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(120ms);
+        write_twice(d, 10ms);
+        d.listen(120ms);
+        d.sack(kOld + 11);
+        d.listen(500ms);
+      },
+      kOldPackets + 4, false);
+}
+
+TEST_P(Agreement, AWriteAfterTheProbeBringsTheTimeoutForward) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(60ms);
+        write_twice(d, 20ms);
+        d.listen(180ms);
+        d.write(2);
+        d.listen(400ms);
+      },
+      kOldPackets + 5, false);
+}
+
+TEST_P(Agreement, AnAckForTheOlderOfTwoSegmentsStartsTheTimerAgain) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(120ms);
+        write_twice(d, 10ms);
+        d.listen(110ms);
+        d.ack(kOld + 10);
+        d.listen(900ms);
+      },
+      kOldPackets + 4, false);
+}
+
+TEST_P(Agreement, ALostFinIsTheProbeAndThenJoinsTheLostWrite) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(80ms);
+        d.write(10);
+        d.listen(50ms);
+        d.close();
+        d.listen(800ms);
+      },
+      kOldPackets + 4, false);
+}
+
+TEST_P(Agreement, WithAFullCongestionWindowTheProbeIsANewSegment) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.listen(150ms);
+        d.accept();
+        for (int write = 0; write < 14; ++write) {
+          d.write(10);
+          d.listen(5ms);
+        }
+        d.listen(1s);
+      },
+      13, false);
+}
+
+TEST_P(Agreement, ATimeoutBehindAShutWindowResendsOneSegmentAndItsAckTheNext) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(120ms);
+        write_twice(d, 40ms);
+        d.listen(50ms);
+        d.shut_window(true);
+        d.listen(400ms);
+        d.ack(kOld + 10);
+        d.listen(100ms);
+      },
+      kOldPackets + 4, false);
+}
+
+TEST_P(Agreement, ALoneSegmentsProbePassesAShutWindowAndALaterWriteWaits) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(120ms);
+        d.write(10);
+        d.listen(50ms);
+        d.shut_window(true);
+        d.write(1);
+        d.listen(450ms);
+        d.ack(kOld + 10);
+        d.listen(100ms);
+      },
+      kOldPackets + 3, false);
+}
+
+TEST_P(Agreement, UnreachableBringsALoneSegmentsThirdResendOneTimeoutAfterItsSecond) {
+  allow_tail_loss_probes();
+  expect(
+      [](Dialogue& d) {
+        d.grow_old(92ms);
+        d.write(10);
+        d.listen(400ms);
+        d.unreachable(kOld);
+        d.listen(330ms);
+        d.unreachable(kOld);
+        d.unreachable(kOld);
+        d.listen(400ms);
+      },
+      kOldPackets + 4, false);
+}
+
+TEST_P(Agreement, AnAckWaitsOnlyOnceDataHasBeenAnsweredWithData) {
+  expect(
+      [](Dialogue& d) {
+        d.accept();
+        d.send(kAck | tcp::kPsh, 1, 1, 10);
+        d.listen(10ms);
+        d.write(5);
+        d.listen(10ms);
+        for (const int32_t seq : {11, 21}) {
+          d.send(kAck | tcp::kPsh, seq, 6, 10);
+          d.listen(300ms);
+        }
+      },
+      5, false);
 }
 
 TEST_P(Agreement, AfterASlowHandshakeAProbeComesBeforeTheTimeoutAndIsNoBackOff) {
-  allow_tail_loss_probes(true);
+  allow_tail_loss_probes();
   expect(
       [](Dialogue& d) {
         d.listen(900ms);
@@ -271,7 +358,7 @@ TEST_P(Agreement, AfterASlowHandshakeAProbeComesBeforeTheTimeoutAndIsNoBackOff) 
 }
 
 TEST_P(Agreement, AShutWindowStopsTheProbeAndItsTimeoutHeedsNoError) {
-  allow_tail_loss_probes(true);
+  allow_tail_loss_probes();
   expect(
       [](Dialogue& d) {
         d.listen(250ms);
@@ -304,12 +391,12 @@ void lose_two_after_a_slow_handshake(Dialogue& d, Duration round_trip) {
 }
 
 TEST_P(Agreement, TheProbeRepeatsTheNewestSegmentAndItsSackBringsTheRest) {
-  allow_tail_loss_probes(true);
+  allow_tail_loss_probes();
   expect([](Dialogue& d) { lose_two_after_a_slow_handshake(d, 480ms); }, 5, false);
 }
 
 TEST_P(Agreement, ButNotIfTheSackIsQuickerThanEveryRoundTripSoFar) {
-  allow_tail_loss_probes(true);
+  allow_tail_loss_probes();
   expect([](Dialogue& d) { lose_two_after_a_slow_handshake(d, 80ms); }, 5, false);
 }
 
@@ -391,7 +478,7 @@ TEST_P(Agreement, ResentDataIsAcknowledgedAfterTheClose) {
   expect(
       [](Dialogue& d) {
         d.accept();
-        d.client.close();
+        d.close();
         d.listen(50ms);
         d.send(kAck, 1, 2, 10);
         d.listen(100ms);

@@ -20,7 +20,8 @@ constexpr uint32_t kIsn = 0xfffffff0;
 
 class Emulated : public Subject {
  public:
-  explicit Emulated(Tuple tuple) : tuple_(tuple), end_({}, kIsn), buffer_(kMaxPacketBytes) {}
+  Emulated(Tuple tuple, bool probes, Duration phase)
+      : tuple_(tuple), now_(1h + phase), end_({.loss_probe = probes}, kIsn), buffer_(kMaxPacketBytes) {}
 
   Time now() const override { return now_; }
   void set_path(Duration round_trip) override { end_.set_rtt(round_trip); }
@@ -47,7 +48,7 @@ class Emulated : public Subject {
 
  private:
   Tuple tuple_;
-  Time now_{1h};
+  Time now_;
   TcpEnd end_;
   Effects effects_;
   std::vector<uint8_t> buffer_;
@@ -73,6 +74,8 @@ class Kernel : public Subject {
     const int on = 1;
     const linger abort{.l_onoff = 1, .l_linger = 0};
     checked(setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "TCP_NODELAY");
+    // The usual one. BBR would pace the segments.
+    checked(setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5), "TCP_CONGESTION");
     checked(setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &abort, sizeof abort), "SO_LINGER");
     const SocketAddress local = SocketAddress::of(flow_.client);
     checked(bind(socket_.get(), &local.any, local.size()), "bind");
@@ -129,7 +132,12 @@ class Kernel : public Subject {
 
 }  // namespace
 
-std::unique_ptr<Subject> emulated_client(Tuple tuple) { return std::make_unique<Emulated>(tuple); }
-std::unique_ptr<Subject> kernel_client(Tuple tuple) { return std::make_unique<Kernel>(tuple); }
+std::unique_ptr<Subject> emulated_client(Tuple tuple, bool probes, Duration phase) {
+  return std::make_unique<Emulated>(tuple, probes, phase);
+}
+std::unique_ptr<Subject> kernel_client(Tuple tuple, bool probes) {
+  std::ofstream("/proc/sys/net/ipv4/tcp_early_retrans") << (probes ? 3 : 0);
+  return std::make_unique<Kernel>(tuple);
+}
 
 }  // namespace ff::lab

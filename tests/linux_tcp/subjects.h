@@ -26,8 +26,9 @@ class Subject {
   virtual bool has_failed() = 0;
 };
 
-std::unique_ptr<Subject> emulated_client(Tuple tuple);
+// `phase` is how far its timer wheel has turned when it begins.
+std::unique_ptr<Subject> emulated_client(Tuple tuple, bool probes, Duration phase);
 // Sets up the network, so the process must be in a network namespace of its own.
-std::unique_ptr<Subject> kernel_client(Tuple tuple);
+std::unique_ptr<Subject> kernel_client(Tuple tuple, bool probes);
 
 }  // namespace ff::lab

@@ -32,6 +32,15 @@ struct Transcript {
     waits.push_back(wait);
   }
 
+  // The largest difference between two waits, if the packets are the same.
+  Duration distance_from(const Transcript& other) const {
+    if (lines != other.lines) return Duration::max();
+    Duration most{};
+    for (size_t i = 0; i < waits.size(); ++i)
+      most = std::max(most, std::chrono::abs(waits[i] - other.waits[i]));
+    return most;
+  }
+
   std::vector<std::string> lines;
   std::vector<Duration> waits;
 };
