@@ -634,6 +634,7 @@ Entries from before 0.5.0 use these names:
 - [A drill with an excused miss is not held](excused-is-not-held.md) (0.5.0)
 - [A drill said "held" though players were late](excused-misses.md) (0.4.0), superseded by [A drill with an excused miss is not held](excused-is-not-held.md)
 - [Two false alarms on reused 5-tuples](false-alarms-on-reused-tuples.md) (0.3.0)
+- [The emulated TCP gets Linux's timers](fair-tcp.md) (0.6.0)
 - [How a drill breaks a fabric](fault-injection.md) (0.1.0)
 - [What the simulator's oracle hid](hidden-by-the-oracle.md) (0.3.0)
 - [The emulated TCP was harsher than Linux](later-of-two-schedules.md) (0.3.0)

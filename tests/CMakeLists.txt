@@ -102,14 +102,15 @@ set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${drill_cor
 has_strict_form(drill.command drill.spread)
 add_subdirectory(twin)
 add_subdirectory(independent)
-# A flood, and hundreds of players.
-set_tests_properties(kernel.flood kernel.site_loss PROPERTIES PROCESSORS 16)
+set_tests_properties(kernel.flood PROPERTIES PROCESSORS 16)
 set_tests_properties(kernel.churn PROPERTIES RUN_SERIAL TRUE)
+# These hold the promises' own deadlines, and Linux's TCP cannot be slowed.
+set_tests_properties(kernel.site_loss kernel.slow_router PROPERTIES RUN_SERIAL TRUE)
 
 # The longest start first, so that none is left to run on by itself.
 set_tests_properties(drill.spread drill.command PROPERTIES COST 30)
 set_tests_properties(kernel.uplinks kernel.host_firewall PROPERTIES COST 120)
-set_tests_properties(kernel.flood kernel.site_loss PROPERTIES COST 90)
+set_tests_properties(kernel.flood PROPERTIES COST 90)
 set_tests_properties(kernel.gateways kernel.nudge kernel.targets kernel.host PROPERTIES COST 80)
 set_tests_properties(kernel.routes kernel.many_flows kernel.neighbours kernel.source_check kernel.kernel_path
                      kernel.fixed_ports kernel.vanished_servers PROPERTIES COST 30)

@@ -1,12 +1,21 @@
+import contextlib
 from collections.abc import Iterator
 
 import pytest
 from running_clock import Stopwatch, watching
+from stalls import STRICT, watching_cores
 
 
 @pytest.fixture(scope="session", autouse=True)
 def running_clock() -> Iterator[None]:
     with watching():
+        yield
+
+
+@pytest.fixture(scope="module")
+def watched_cores() -> Iterator[None]:
+    """For a file whose deadlines are strict without STRICT=1 too."""
+    with contextlib.nullcontext() if STRICT else watching_cores():
         yield
 
 

@@ -9,10 +9,12 @@ import socket
 import time
 
 from harness import wait_until
-from running_clock import Stopwatch, worst_added_s
-from stalls import Span
+from running_clock import Stopwatch
+from stalls import Span, worst_added_s
 
 PORT = 7000
+GAP_MS = 700  # A slow router.
+RTT_MS = 20
 PLAYERS_SITE = 0
 SERVERS = ["backend 1 0", "backend 2 0"]
 SITE_RTT_MS = 10
@@ -66,9 +68,9 @@ class Match:
         return max(self.client.added_delay_s, self.server.added_delay_s)
 
 
-def worst_net_delay_s(matches: list[Match], stood_s: float) -> float:
+def worst_net_delay_s(matches: list[Match]) -> float:
     ends = [end for match in matches for end in (match.client, match.server)]
-    return max(worst_added_s(end.waits, stood_s) for end in ends if end.waits)
+    return max(worst_added_s(end.waits) for end in ends if end.waits)
 
 
 class Arena:

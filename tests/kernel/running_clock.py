@@ -15,7 +15,7 @@ import os
 import time
 from collections.abc import Iterator
 
-from stalls import STRICT, DeadWatcherError, Span, stalls_so_far, watching_cores
+from stalls import STRICT, DeadWatcherError, stalls_so_far, watching_cores
 
 TUNGETIFF = 0x800454D2
 BETWEEN_VISITS_S = 0.002
@@ -38,12 +38,6 @@ def running_time() -> float:
 def excused_s(began: float, ended: float, stood_s: float) -> float:
     """What to take off a wait: the stalls that it met, or leniently all that the clock stood in the test."""
     return stalls_so_far().during(began, ended) if STRICT else stood_s
-
-
-def worst_added_s(waits: list[Span], stood_s: float) -> float:
-    """By how much the longest of a connection's waits exceeds its shortest, less what is excused."""
-    usual_s = min(ended - began for began, ended in waits)
-    return max(ended - began - excused_s(began, ended, stood_s) for began, ended in waits) - usual_s
 
 
 def watch(parent: int) -> None:

@@ -100,6 +100,18 @@ def stalls_so_far() -> Stalls:
     return Stalls([watcher.stalls_until(now) for watcher in watchers])
 
 
+def net_s(began: float, ended: float) -> float:
+    """A wait, less the stalls that overlap it."""
+    return ended - began - stalls_so_far().during(began, ended)
+
+
+def worst_added_s(waits: list[Span]) -> float:
+    """By how much the longest of a connection's net waits exceeds its shortest wait."""
+    stalls = stalls_so_far()
+    usual_s = min(ended - began for began, ended in waits)
+    return max(ended - began - stalls.during(began, ended) for began, ended in waits) - usual_s
+
+
 @contextlib.contextmanager
 def watching_cores() -> Iterator[None]:
     """Outside this, there are no stalls."""

@@ -1,4 +1,4 @@
-"""The nudge, for the kernel's own TCP: what it gains, and that it harms no ordinary socket."""
+"""The nudge, for the kernel's own TCP: it harms no ordinary socket. test_slow_router.py has its gain."""
 
 import errno
 import select
@@ -7,14 +7,11 @@ import time
 from pathlib import Path
 
 import pytest
-from gap import FAMILIES, PLACES, PLAYERS_SITE, PORT, Arena, topology, worst_net_delay_s
+from gap import FAMILIES, GAP_MS, PLACES, PLAYERS_SITE, PORT, RTT_MS, Arena, topology, worst_net_delay_s
 from harness import Lab, readable, receive_exactly
-from running_clock import Stopwatch, excused_s, rest
+from running_clock import Stopwatch, rest
 from stalls import STRICT
 
-GAP_MS = 700
-RTT_MS = 20
-SO_SNDBUFFORCE = 32
 RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
 
 
@@ -22,24 +19,6 @@ def assert_carries(match):
     for one, other in [(match.client, match.server), (match.server, match.client)]:
         one.connection.sendall(b"on")
         assert receive_exactly(other.connection, 2) == b"on"
-
-
-@pytest.mark.parametrize("nudge", [True, False])
-def test_a_slow_router_costs_under_a_second_only_with_the_nudge(tmp_path, nudge):
-    """It costs about 0.94 s with it and 1.15 s without. NudgerTest has the exact times of the nudges."""
-    with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, nudge)) as lab:
-        arena = Arena(lab)
-        matches = arena.join_every_kind(2)
-        stood_s = arena.play(matches)
-        assert (arena.nudges() > 0) == nudge
-    assert [match for match in matches if match.client.error or match.server.error] == []
-    worst_s = max(match.added_delay_s for match in matches)
-    print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
-    assert worst_s > GAP_MS / 1000
-    if nudge:
-        assert worst_net_delay_s(matches, stood_s) <= (1 if STRICT else 1.05)
-    else:
-        assert worst_s > 1.05 - (0 if STRICT else stood_s)
 
 
 class SoftError(Exception):
@@ -93,30 +72,7 @@ def test_both_ends_go_on_soon_after_a_slow_restart_of_the_agent(tmp_path):
     worst_s = max(match.added_delay_s for match in matches)
     print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
     assert worst_s > 0.6
-    assert worst_net_delay_s(matches, stood_s) <= (1 if STRICT else 1.5)
-
-
-def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> None:
-    size = 400_000
-    with Lab(tmp_path, topology=topology(300, RTT_MS, True)) as lab:
-        arena = Arena(lab)
-        matches = [arena.join("quiet", place, family) for place in PLACES for family in FAMILIES]
-        for match in matches:
-            match.server.connection.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 20)
-            match.server.connection.sendall(bytes(size))
-        time.sleep(4.5)  # The servers' next probes of the shut windows are then about 3 s away.
-        lab.do("site_down", site=PLAYERS_SITE)
-        time.sleep(0.02)
-        stopwatch = Stopwatch()
-        left = {match.client.connection: size - len(match.client.connection.recv(size)) for match in matches}
-        assert all(left.values()), "a window never shut"
-        for connection in left:
-            assert select.select([connection], [], [], 10)[0]
-        stall_s = stopwatch.running_s
-        for connection, rest in left.items():
-            assert receive_exactly(connection, rest) == bytes(rest)
-    print(f"stall: {stall_s:.3f} s")
-    assert stall_s <= 1
+    assert worst_net_delay_s(matches) <= 1 if STRICT else worst_s - stood_s <= 1.5
 
 
 class LateError(Exception):
@@ -136,36 +92,6 @@ def test_known_issue_an_agent_that_is_started_within_the_second_is_in_time(tmp_p
             assert readable([match.server.connection, match.client.connection], 20)
         if (away_s := time.monotonic() - began) > 1:
             raise LateError(away_s)
-
-
-def delay_of_a_young_far_connection(tmp_path: Path, gap_ms: int) -> float:
-    """Its first write is lost. A second write just before its timeout can make Linux wait for another."""
-    with Lab(tmp_path, topology=topology(gap_ms, 220, True, site_rtt_ms=60)) as lab:
-        arena = Arena(lab)
-        stopwatch = Stopwatch()  # A slow handshake lengthens the timers.
-        matches = [arena.join("quiet") for _ in range(12)]
-        control = arena.join("quiet")  # It writes only once.
-        time.sleep(0.5)
-        lab.do("site_down", site=PLAYERS_SITE)
-        began = time.monotonic()
-        for match in [control, *matches]:
-            match.client.connection.sendall(b"1")
-        for number, match in enumerate(matches):
-            time.sleep(max(began + 0.4 + 0.025 * number - time.monotonic(), 0))
-            match.client.connection.sendall(b"2")
-        due = began + 0.2  # The way to the server.
-        assert receive_exactly(control.server.connection, 1) == b"1"
-        control_s = time.monotonic() - due
-        for match in matches:
-            assert receive_exactly(match.server.connection, 2) == b"12"
-        added_s, stood_s = time.monotonic() - due, stopwatch.stood_s
-    print(f"added delay: {added_s:.3f} s, and {control_s:.3f} s with one write; {stood_s=:.3f}")
-    assert 0.3 < control_s <= 1 + excused_s(began, due + control_s, stood_s)
-    return added_s - excused_s(began, due + added_s, stood_s)
-
-
-def test_a_young_far_connection_is_under_a_second_late(tmp_path: Path) -> None:
-    assert delay_of_a_young_far_connection(tmp_path, 300) <= 1
 
 
 def test_a_split_resets_no_idle_young_far_client(tmp_path: Path) -> None:

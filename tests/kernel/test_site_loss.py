@@ -1,4 +1,7 @@
-"""The four promises, for the kernel's own TCP, through a site loss while membership changes."""
+"""The four promises, for the kernel's own TCP, through a site loss while membership changes.
+
+Each deadline is the promise's own, and a wait gains only the stalls that overlap it. So it runs alone.
+"""
 
 import asyncio
 import collections
@@ -14,9 +17,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from containers import start_container
 from harness import BACKENDS, ECHO_PORT, SITES, TOPOLOGY, BgpLab, Lab, read_greeting
-from running_clock import Stopwatch, excused_s, worst_added_s
 from source_checks import at_switch, no_anycast_source
-from stalls import Span
+from stalls import Span, net_s, worst_added_s
+
+pytestmark = pytest.mark.usefixtures("watched_cores")
 
 LOST_SITE = 1
 PER_KIND = 40  # The chance that some kind has no connection to the lost site is under 1 in 10,000.
@@ -143,41 +147,39 @@ def loss(request, tmp_path_factory):
         carried = sum(status["counters"]["player_packets"] for status in lab.forwarder_statuses(LOST_SITE))
         assert carried > len(players) // 10, "the site that is to be lost must be carrying players"
         newcomers = [lab.open(family) for family in [socket.AF_INET, socket.AF_INET6] * 30]
-        stopwatch = Stopwatch()
         lost_at, waits = asyncio.run(lose_site(lab, players, newcomers, captures))
-        stood_s = stopwatch.stood_s
         for role in ["backends", "forwarders"] if has_bgp else ["backends"]:
             assert kernel_packets(lab, role) > len(players), "the kernel must be carrying players"
-    return players, lost_at, captures, waits, stood_s
+    return players, lost_at, captures, waits
 
 
 def test_connections_whose_server_lives_go_on_within_a_second(loss):
-    players, *_, stood_s = loss
+    players, *_ = loss
     survivors = [player for player in players if player.server["site"] != LOST_SITE]
     assert {(p.kind, p.server["number"]) for p in survivors} == set(itertools.product(KINDS, [0, 1]))
     assert [player for player in survivors if player.reset_at] == []
     trips_s = [[ended - began for began, ended in player.round_trips] for player in survivors]
     added_s = [max(own_s) - min(own_s) for own_s in trips_s if own_s]
-    print(f"worst added delay: {max(added_s):.3f} s; the machine stood for {stood_s:.3f} s")
-    assert max(worst_added_s(p.round_trips, stood_s) for p in survivors if p.round_trips) <= 1
+    print(f"worst added delay: {max(added_s):.3f} s")
+    assert max(worst_added_s(p.round_trips) for p in survivors if p.round_trips) <= 1
     assert max(added_s) > 0.05, "the loss must have been felt"
 
 
 def test_connections_whose_server_died_are_reset_within_two_seconds(loss):
-    players, lost_at, *_, stood_s = loss
+    players, lost_at, *_ = loss
     doomed = [player for player in players if player.server["site"] == LOST_SITE]
     assert {player.kind for player in doomed} == set(KINDS)
     assert [player.kind for player in doomed if not player.reset_at] == []
     resets_s = [player.reset_at - lost_at for player in doomed]
     print(f"resets: {min(resets_s):.3f} to {max(resets_s):.3f} s")
     assert min(resets_s) > 0
-    assert max(reset_s - excused_s(lost_at, lost_at + reset_s, stood_s) for reset_s in resets_s) <= 2
+    assert max(net_s(lost_at, player.reset_at) for player in doomed) <= 2
 
 
 def test_new_connections_are_answered_within_two_seconds(loss):
-    *_, waits, stood_s = loss
+    *_, waits = loss
     print(f"slowest answer: {max(ended - began for began, ended in waits):.3f} s")
-    assert max(ended - began - excused_s(began, ended, stood_s) for began, ended in waits) <= 2
+    assert max(net_s(*wait) for wait in waits) <= 2
 
 
 def test_each_connection_was_captured_on_its_own_host_only(loss):
