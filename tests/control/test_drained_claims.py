@@ -38,17 +38,18 @@ def drain(fabric: Fabric, what: str) -> None:
     eventually(lambda: any(backend["draining"] for backend in fabric.status(EAST)["backends"]))
 
 
-def free_ports(fabric: Fabric) -> list[int]:
-    """Far from the host's leases."""
+def free_ports(fabric: Fabric) -> range:
+    """Three in a row, far from the host's leases."""
     taken = claimed(fabric)
-    return [port for port in range(20000, 21000) if all(150 < abs(port - one) < 850 for one in taken)]
+    first = next(port for port in range(20000, 20990) if all(150 < abs(port - one) < 850 for one in taken))
+    return range(first, first + 3)
 
 
 @pytest.mark.parametrize("what", ["east", "east/host0", "backend"])
 def test_only_its_own_servers_get_claims(files: Fabric, monkeypatch: pytest.MonkeyPatch, what: str) -> None:
     fabric = start(files, "20000-20999")
     given = claim_any(fabric, "any")
-    named, free, lapsed = free_ports(fabric)[:3]
+    named, free, lapsed = free_ports(fabric)
     assert fabric.post(EAST, f"/claim?ports={named}&owner=named&ttl_s=0") == 200
     assert fabric.post(EAST, f"/claim?ports={lapsed}&owner=late&ttl_s=1") == 200
     eventually(lambda: lapsed not in claimed(fabric))
