@@ -13,6 +13,17 @@ constexpr uint32_t kFewestUnansweredCalls = 4;  // The agent itself may have bee
 // A container that has lost one of its addresses may go on sending from another.
 constexpr Duration kSlowestAnswer = 30s;
 
+// Linux asks from that one for the packets that it forwards, whatever source the route names. So a guest that
+// answers only its own subnet answers it.
+std::optional<IpAddress> nearest_address(const Device& device, const IpAddress& to) {
+  std::optional<IpAddress> nearest;
+  for (const IpAddress& one : device.addresses) {
+    if (one.is_v4() && (!nearest || (one.low32() ^ to.low32()) < (nearest->low32() ^ to.low32())))
+      nearest = one;
+  }
+  return nearest;
+}
+
 }  // namespace
 
 TargetWatch::Addresses TargetWatch::start(const Addresses& addresses) {
@@ -82,7 +93,7 @@ void TargetWatch::look() {
   Addresses own;
   for (const auto& [index, device] : devices) own.insert(device.addresses.begin(), device.addresses.end());
   const Time now = clock_now();
-  calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));
+  calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this, Sign::kAnswer));
   for (auto& [address, server] : servers_) {
     if (!devices.contains(server.station.link) && has_lost_device(server.station)) note_gone(server);
     const auto device = devices.find(server.station.link);
@@ -92,10 +103,12 @@ void TargetWatch::look() {
     } else if (now - server.asked_at < (server.unanswered > 0 ? kBetweenUnansweredCalls : kBetweenCalls)) {
       continue;
     }
+    if (server.unanswered > 0) take_entry_for_answer(server);
     if (server.unanswered > 0) judge(server, now);
     ask(server, devices, own, now);
   }
-  calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this));  // A container answers at once.
+  // A container answers at once.
+  calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this, Sign::kAnswer));
   introduce_host(*calls_, devices);
   asked_since_ = now - kBetweenUnansweredCalls;
   save();
@@ -120,7 +133,7 @@ void TargetWatch::take_wishes() {
   }
 }
 
-void TargetWatch::on_answer(const NeighbourAnswer& answer) {
+void TargetWatch::on_answer(Sign sign, const NeighbourAnswer& answer) {
   const auto found = servers_.find(answer.address);
   if (found == servers_.end() || found->second.station.device != answer.device) return;
   Server& server = found->second;
@@ -129,6 +142,7 @@ void TargetWatch::on_answer(const NeighbourAnswer& answer) {
   if (answer.hardware_address ? !identify(server, *answer.hardware_address)
                               : server.has_rival || !station.is_known)
     return;
+  is_saved_ &= std::exchange(station.sign, sign) == sign;
   server.has_rival = false;
   if (server.unanswered > 1) returned_.push_back(server);
   server.unanswered = 0;
@@ -169,7 +183,7 @@ bool TargetWatch::identify(Server& server, const HardwareAddress& heard) {
   }
   if (!station.is_known || (station.link == 0 && link != 0)) {
     const GuestDevice macvlan = link == 0 ? find_macvlan(heard) : GuestDevice{};
-    station = {station.address, station.device, link, heard, true, true, macvlan};
+    station = {station.address, station.device, link, heard, true, station.sign, macvlan};
     server.unanswered = 0;
     server.told.reset();
     is_saved_ = false;
@@ -198,10 +212,21 @@ bool TargetWatch::has_lost_device(const Station& station) {
                            : station.macvlan.index != 0 && netlink_.has_gone(station.macvlan);
 }
 
+// Linux never asks a guest for which it has a permanent entry, so that one may ignore the host's address, as
+// it does with arp_ignore=2 and a /32. The entry then says who it is. On a bridge it may outlast the guest.
+void TargetWatch::take_entry_for_answer(const Server& server) {
+  const Station& station = server.station;
+  if (station.sign == Sign::kAnswer || server.is_link_down) return;
+  const std::optional<HardwareAddress> entry =
+      netlink_.find_permanent_neighbour(station.device, station.address);
+  if (entry && (*entry == station.hardware_address || find_link(station, *entry) != 0))
+    on_answer(Sign::kFound, {station.address, station.device, entry});
+}
+
 // One that has never answered may be unable to, so its silence counts only if Linux cannot find it either.
 void TargetWatch::judge(Server& server, Time now) {
   const Station& station = server.station;
-  if (!station.has_answered) {
+  if (station.sign == Sign::kNone) {
     const Neighbour state = netlink_.find_neighbour(station.device, station.address);
     const bool is_shunned = server.told == TargetNews::Kind::kSilent;
     if (is_shunned) netlink_.seek_neighbour(station.device, station.address);
@@ -263,9 +288,13 @@ void TargetWatch::ask(Server& server, const std::map<unsigned, Device>& devices,
       server.sender = route->source;
   }
   if (const auto device = devices.find(station.device); device != devices.end()) {
-    const bool asks_all = !station.is_known || server.unanswered > 0 || server.has_rival;
-    calls_->call(station.address, asks_all ? std::nullopt : std::optional(station.hardware_address),
-                 station.device, device->second, server.sender);
+    server.sender = nearest_address(device->second, station.address).value_or(server.sender);
+    const auto call = [&](const std::optional<HardwareAddress>& at) {
+      calls_->call(station.address, at, station.device, device->second, server.sender);
+    };
+    // A proxy delays its answer to a question to all, and another proxy would pass for its successor.
+    if (station.is_known) call(station.hardware_address);
+    if (!station.is_known || server.unanswered > 0 || server.has_rival) call(std::nullopt);
   }
   if (server.unanswered++ == 0) server.silent_since = now;
 }
@@ -273,7 +302,7 @@ void TargetWatch::ask(Server& server, const std::map<unsigned, Device>& devices,
 void TargetWatch::note_gone(Server& server) {
   Station& station = server.station;
   tell(server, TargetNews::Kind::kGone);
-  station = {.address = station.address, .device = station.device, .has_answered = true};
+  station = {.address = station.address, .device = station.device, .sign = station.sign};
   server.is_link_down = false;
   is_saved_ = false;
 }
@@ -291,7 +320,7 @@ void TargetWatch::save() {
   if (has_open_ends_ || (std::exchange(is_saved_, true) && file_.is_whole())) return;
   std::vector<Station> stations;
   for (const auto& [address, server] : servers_) {
-    if (server.station.has_answered) stations.push_back(server.station);
+    if (server.station.sign != Sign::kNone) stations.push_back(server.station);
   }
   file_.replace(stations);
 }

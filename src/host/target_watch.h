@@ -59,15 +59,17 @@ class TargetWatch {
   void require_written() const { file_.require_written(); }
 
  private:
+  // What has shown that some container has an address. Version 0.5.1 asked in another way, and wrote kFound.
+  enum class Sign : uint8_t { kNone, kFound, kAnswer };
   // Who has an address. It is saved for the next agent.
   struct Station {
     IpAddress address;
     uint32_t device = 0;  // On whose link it is, if it is on one.
     uint32_t link = 0;    // See GuestLink. It may have none.
     HardwareAddress hardware_address{};
-    bool is_known = false;      // Those two are.
-    bool has_answered = false;  // So has some container at this address.
-    GuestDevice macvlan{};      // One with no link may have this.
+    bool is_known = false;  // Those two are.
+    Sign sign = Sign::kNone;
+    GuestDevice macvlan{};  // One with no link may have this.
   };
   struct Server {
     Station station;
@@ -85,13 +87,14 @@ class TargetWatch {
 
   void take_wishes();
   std::vector<TargetNews> take_to_forget();
-  void on_answer(const NeighbourAnswer& answer);
+  void on_answer(Sign sign, const NeighbourAnswer& answer);
   void introduce_host(const NeighbourCalls& calls, const std::map<unsigned, Device>& devices);
   bool identify(Server& server, const HardwareAddress& heard);
   unsigned find_link(const Station& station, const HardwareAddress& hardware_address);
   GuestDevice find_macvlan(const HardwareAddress& hardware_address);
   bool has_lost_device(const Station& station);
   void judge(Server& server, Time now);
+  void take_entry_for_answer(const Server& server);
   bool still_sends(Server& server);
   bool has_moved(const Server& server) const;
   bool answers_elsewhere(const Server& server) const;

@@ -112,6 +112,8 @@ class Netlink {
   std::optional<FoundRoute> find_route(const IpAddress& to, const std::optional<IpAddress>& from = {},
                                        unsigned forwarded_from = 0);
   Neighbour find_neighbour(unsigned device, const IpAddress& address);
+  // The hardware address in an entry that Linux takes on trust.
+  std::optional<std::array<uint8_t, 6>> find_permanent_neighbour(unsigned device, const IpAddress& address);
   // The kernel asks for its hardware address, as if it had a packet for it.
   void seek_neighbour(unsigned device, const IpAddress& address);
   // A search that is under way, or has failed, begins again with all its tries. Waiting packets are kept.

@@ -9,6 +9,7 @@ import platform
 import signal
 import socket
 import struct
+import subprocess
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
@@ -134,6 +135,10 @@ class Match:
         address, file = socket.inet_aton(self.targets[0].split(":")[0]), stations_file(self.lab)
         wait_until(lambda: file.exists() and address in file.read_bytes(), "the agent has asked it")
         let_nodes_look()
+
+    def shell(self, script: str) -> str:
+        there = ["nsenter", "-t", str(self.server.pid), "-n"]
+        return subprocess.check_output([*there, "sh", "-ec", script], text=True)
 
     def crash(self) -> None:
         shell(self.lab, f"ip link delete {self.link}")

@@ -2,7 +2,6 @@
 
 import json
 import socket
-import subprocess
 from collections.abc import Iterator
 
 import pytest
@@ -18,12 +17,6 @@ ETH_P_ARP = 0x806
 def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     with matches_lab(tmp_path_factory.mktemp("guests")) as running:
         yield running
-
-
-def in_guest(match: Match, script: str) -> str:
-    return subprocess.check_output(
-        ["nsenter", "-t", str(match.server.pid), "-n", "sh", "-ec", script], text=True
-    )
 
 
 def askers_of(listener: socket.socket, address: str) -> set[str]:
@@ -46,11 +39,11 @@ def test_no_arp_question_lays_claim_to_its_address(lab: Lab) -> None:
         lab.open(socket.AF_PACKET, UDP, socket.htons(ETH_P_ARP), place) as listener,
     ):
         assert askers_of(listener, "172.17.0.41") == {"172.17.0.1"}
-        in_guest(guest, "ip -4 address flush dev eth0")
+        guest.shell("ip -4 address flush dev eth0")
         for upset in (lambda _: None, restart_agent, hand_over):
             upset(lab)
             assert askers_of(listener, "172.17.0.41") == {"172.17.0.1"}
-        in_guest(guest, "ip address add 172.17.0.41/24 dev eth0; ip route add default via 172.17.0.1")
+        guest.shell("ip address add 172.17.0.41/24 dev eth0; ip route add default via 172.17.0.1")
         wait_until(lambda: Player(lab, UDP, 7441, V4).ask() == guest.name, "it serves again")
 
         shell(lab, "ip address delete 172.17.0.1/24 dev docker0; ip address add 172.17.0.99/24 dev docker0")
@@ -60,7 +53,7 @@ def test_no_arp_question_lays_claim_to_its_address(lab: Lab) -> None:
 
 def test_nor_does_its_ipv6_address_count_as_a_duplicate(lab: Lab) -> None:
     def flags() -> set[str]:
-        devices = json.loads(in_guest(guest, "ip -json -6 address show eth0 scope global"))
+        devices = json.loads(guest.shell("ip -json -6 address show eth0 scope global"))
         return set(devices[0]["addr_info"][0]) & {"tentative", "dadfailed"}
 
     guest = Match(lab, 42)
@@ -69,7 +62,7 @@ def test_nor_does_its_ipv6_address_count_as_a_duplicate(lab: Lab) -> None:
         script = """ip address delete fd17::42/64 dev eth0
             sysctl -q net.ipv6.conf.eth0.accept_dad=1 net.ipv6.conf.eth0.dad_transmits=3
             ip address add fd17::42/64 dev eth0"""
-        in_guest(guest, script)
+        guest.shell(script)
         assert flags() == {"tentative"}
         wait_until(lambda: flags() != {"tentative"}, "the guest has decided")
         assert flags() == set()
