@@ -11,4 +11,6 @@
 | Delete the neighbour's entry | Tried, and passed 4 of 4 runs. But a new agent must do the same, since it cannot know when a search began, and that would drop the packets that wait in a sound search. |
 | **Begin a search again if one is under way or has failed** | Chosen. Setting the entry's state to none stops Linux's timer and keeps its queue. It is done when the carrier or the route returns, and when an agent first sees the gateway. |
 
-**Tests.** `test_a_host_stays_open_once_its_carrier_is_back` stretches Linux's wait between questions to a minute, so nothing depends on timing. Its four cases (either family, with and without a restart) fail on 0.5.1 and pass now. The older test has lost its wait, and checks IPv6 too. Its router used to lose its IPv6 address with the link, which was the gateway that had really gone.
+**One question was too few.** The test's IPv6 case then failed in 2 of 5 runs: the host had sent its question, and the router, whose end of the link was not ready, had not got it. With Linux's usual timer, replies would wait for a second. So the search now begins again at each look, for the first 1.5 s.
+
+**Tests.** `test_a_host_stays_open_once_its_carrier_is_back` stretches Linux's wait between questions to a minute, so only the agent's questions count. Its four plain cases (either family, with and without a restart) fail on 0.5.1. In two more, the gateway loses the first two questions. The older test has lost its wait, and checks IPv6 too. Its router used to lose its IPv6 address with the link, which was the gateway that had really gone.

@@ -26,9 +26,12 @@ class GatewayWatch {
       // What Linux has asked with no carrier says nothing of the gateway.
       const bool has_carrier = std::ranges::count(route.dark, hop) == 0;
       if (!std::exchange(gateway.had_carrier, has_carrier) && has_carrier) {
-        netlink.restart_search(hop.device, *hop.gateway);
+        gateway.carrier_since = clock_now();
         gateway.asked_since = Time::max();
       }
+      // Nor does one question, since the link's other end may be ready a little later than ours.
+      if (has_carrier && clock_now() < gateway.carrier_since + kLongestSearch)
+        netlink.restart_search(hop.device, *hop.gateway);
       const Neighbour state = netlink.find_neighbour(hop.device, *hop.gateway);
       gateway.note(state, clock_now());
       if (gateway.is_silent) silent.push_back(hop);
@@ -49,10 +52,11 @@ class GatewayWatch {
   }
 
  private:
+  static constexpr Duration kLongestSearch = 1500ms;  // Linux asks once a second.
+
   struct Gateway {
     // The next packet has the kernel seek it again, so on a busy host a failure is over before it is seen.
     void note(Neighbour state, Time now) {
-      constexpr Duration kLongestSearch = 1500ms;  // Linux asks once a second.
       const bool is_asked = state == Neighbour::kProbed || state == Neighbour::kSought;
       asked_since = is_asked ? std::min(asked_since, now) : Time::max();
       is_silent |=
@@ -62,6 +66,7 @@ class GatewayWatch {
 
     NextHop hop;
     Time asked_since = Time::max();
+    Time carrier_since{};
     bool is_silent = false;
     bool had_carrier = false;  // At the last look. Before the first, it may have had none.
   };

@@ -197,10 +197,8 @@ def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab
 @pytest.mark.parametrize(
     ("family", "gateway"), [(AF_INET, "198.19.9.1"), (AF_INET6, "fd09::1")], ids=["v4", "v6"]
 )
-@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarting"])
-def test_a_host_stays_open_once_its_carrier_is_back(
-    lab: Lab, family: int, gateway: str, restarts: bool
-) -> None:
+@pytest.mark.parametrize("case", ["running", "restarting", "slow-gateway"])
+def test_a_host_stays_open_once_its_carrier_is_back(lab: Lab, family: int, gateway: str, case: str) -> None:
     """Linux has sought the gateway while there was none, and would not ask again for a minute."""
     route_players_by_a_second_card(lab)
     shell(lab, HOST, f"sysctl -q net.ipv{4 if family == AF_INET else 6}.neigh.eth1.retrans_time_ms=60000")
@@ -208,7 +206,12 @@ def test_a_host_stays_open_once_its_carrier_is_back(
     wait_until(lambda: "no carrier" in (fault(lab) or ""), "the host closes")
     shell(lab, HOST, f"ip neighbour replace {gateway} dev eth1 use")
     assert "INCOMPLETE" in shell(lab, HOST, f"ip neighbour show {gateway}")
-    if restarts:
+    if case == "slow-gateway":
+        questions = "arp operation request" if family == AF_INET else "icmpv6 type nd-neighbor-solicit"
+        rules = f"{questions} numgen inc mod 1000 < 2 drop"
+        chain = f"type filter hook ingress device second priority 0; {rules};"
+        shell(lab, "router", f"nft 'table netdev waking {{ chain c {{ {chain} }}; }}'")
+    if case == "restarting":
         with lab.frozen(lab.backend(1, 0)):
             shell(lab, "router", "ip link set second up")
             restart_agent(lab)
