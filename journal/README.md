@@ -651,6 +651,7 @@ Entries from before 0.5.0 use these names:
 - [Two drills' reports differed from their histories](reports-against-histories.md) (0.5.1)
 - [A doubled datagram in the simulator](simulated-replay-marks.md) (0.5.1)
 - [Random runs with exits in only some sites](subsets-of-exits.md) (0.5.1)
+- [Drills in slow motion](slow-motion.md) (0.6.0)
 
 ## Tests, reviews and the build
 
@@ -676,4 +677,5 @@ Entries from before 0.5.0 use these names:
 - [The real-time tests get a strict form](strict-tests.md) (0.5.1)
 - [A test of the agent's repairs failed by chance](flushed-rules-by-chance.md) (0.5.1)
 - [The trial of limits refused its own ordinary players](trial-of-limits.md) (0.5.1)
+- [CI's drills hold the promises' own limits](strict-drills.md) (0.6.0)
 - [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)

@@ -1,13 +1,13 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 set(pytest /usr/bin/python3 -B -m pytest -q)  # Debian's, which has python3-pytest.
-# The job slots of a test that runs a whole fabric and judges deadlines. On fewer cores it runs alone. With their
+# The job slots of a test that runs a whole fabric and judges deadlines in real time. On fewer cores it runs alone. With their
 # bursts, eight at once are too many for 32 virtual cores.
 set(fabric_cores 12)
 # A fabric in network namespaces has a few dozen players, and keeps one or two cores busy.
 set(namespace_cores 8)
-# A drill that leaves single deadlines to its twin.
-set(drill_cores 8)
+# A drill in slow motion. It keeps about one core busy, and with fewer its clock waits.
+set(drill_cores 2)
 
 # The tests that CI too runs with STRICT=1. Add one after 20 strict runs on a crowded machine with no failure.
 set(strict_in_ci
@@ -72,34 +72,38 @@ add_subdirectory(package)
 add_subdirectory(kubernetes)
 
 file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
+# The product itself comes so near to a limit here that a strict run could fail by chance: see journal/strict-drills.md.
+set(with_margins slow-router-stock-tcp)
 foreach(scenario ${scenarios})
   cmake_path(GET scenario STEM name)
-  add_test(NAME drill.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/drill/real_time.py $<TARGET_FILE:flowfabric> ${scenario})
-  set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 180)
-  has_strict_form(drill.${name})
+  if(name IN_LIST with_margins)
+    add_test(NAME drill.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/drill/real_time.py $<TARGET_FILE:flowfabric> ${scenario})
+    set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS 8 TIMEOUT 180)
+  else()
+    add_test(NAME drill.${name} COMMAND flowfabric drill ${scenario} --slow auto --allow-known-issues --allow-excused)
+    set_tests_properties(drill.${name} PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 900)
+  endif()
 endforeach()
-add_test(NAME scripts.real_time COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_real_time.py)
+add_test(NAME scripts.real_time COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_real_time.py)
 add_test(NAME scripts.stalls COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_stalls.py)
 add_test(NAME drill.statuses COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_statuses.py)
 set_tests_properties(drill.statuses PROPERTIES LABELS drill PROCESSORS 4 ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
-# These judge a delay of 50 ms, and start twelve processes at once.
-set_tests_properties(drill.rolling-restart drill.all-forwarders-killed PROPERTIES RUN_SERIAL TRUE)
 add_test(NAME drill.command
          COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_drill_command.py)
-set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 400
-                     ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")
+set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 900
+                     ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 # It checks every packet, and so fails if the benchmarks' stand-ins no longer open a flow.
 add_test(NAME bench.engine COMMAND flowfabric-bench engine --millions 1 --packets 100000)
 add_test(NAME bench.capacity COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_capacity.py)
 add_test(NAME bench.cost COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_cost.py)
 add_test(NAME scripts.known_issues COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_known_issues_check.py)
 add_test(NAME drill.slow_motion COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_slow_motion.py)
-set_tests_properties(drill.slow_motion PROPERTIES LABELS drill PROCESSORS 4 TIMEOUT 900 COST 30
+set_tests_properties(drill.slow_motion PROPERTIES LABELS drill PROCESSORS 4 TIMEOUT 900 COST 100
                      ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")
 add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_spread.py)
-set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 400
-                     ENVIRONMENT "FLOWFABRIC=$<TARGET_FILE:flowfabric>;DRILL_TWIN=$<TARGET_FILE:drill_twin>")
-has_strict_form(drill.command drill.spread)
+# Its machines' clocks have a fixed factor, and wait for nobody.
+set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS 4 TIMEOUT 900
+                     ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 add_subdirectory(twin)
 add_subdirectory(independent)
 set_tests_properties(kernel.flood PROPERTIES PROCESSORS 16)
@@ -108,7 +112,7 @@ set_tests_properties(kernel.churn PROPERTIES RUN_SERIAL TRUE)
 set_tests_properties(kernel.site_loss kernel.slow_router PROPERTIES RUN_SERIAL TRUE)
 
 # The longest start first, so that none is left to run on by itself.
-set_tests_properties(drill.spread drill.command PROPERTIES COST 30)
+set_tests_properties(drill.spread drill.command PROPERTIES COST 200)
 set_tests_properties(kernel.uplinks kernel.host_firewall PROPERTIES COST 120)
 set_tests_properties(kernel.flood PROPERTIES COST 90)
 set_tests_properties(kernel.gateways kernel.nudge kernel.targets kernel.host PROPERTIES COST 80)

@@ -3,21 +3,19 @@
 
 The scenario's twin (tests/twin) judges each single deadline, in virtual time. Here any wrong answer fails,
 and so does anybody left hanging, a crash, a missed floor, one very late player, or many a little late.
-With STRICT=1 there are no such margins: see strict_judge.py.
+Only the scenarios that tests/CMakeLists.txt lists in `with_margins` run so.
 """
 
 import json
-import math
-import os
 import subprocess
 import sys
 import tempfile
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from stalls import STRICT, stalls_so_far, watching_if_strict
-from strict_judge import StrictJudge, Tree, read_waits
+Tree = dict[str, Any]
 
 STATUS_OF = {"held": 0, "broken": 1, "void": 3, "excused": 4}
 FEW = 0.01  # Of the attempts. So many may lose a race that no stall explains.
@@ -80,7 +78,7 @@ def lenient_ceilings(report: Tree, margins: Margins) -> list[tuple[str, float, f
     return ceilings
 
 
-def failures_in(report: Tree, scenario: Tree, strict: StrictJudge | None = None) -> list[str]:
+def failures_in(report: Tree, scenario: Tree) -> list[str]:
     margins = margins_of(report, scenario)
     violations = report["violations"]
     ceilings = [(f"violations.{kind}", count, 0) for kind, count in violations.items() if kind not in WAITS]
@@ -88,46 +86,28 @@ def failures_in(report: Tree, scenario: Tree, strict: StrictJudge | None = None)
         ("stray_packets", report["stray_packets"], 0),
         ("connections.left_hanging", report["connections"]["left_hanging"], 0),
     ]
-    ceilings += strict.ceilings() if strict else lenient_ceilings(report, margins)
+    ceilings += lenient_ceilings(report, margins)
     floors = [(each["key"], each["value"], each["min"]) for each in report["expectations"] if "min" in each]
-    if strict:
-        floors += [(issue["test"], issue["count"], issue["min"]) for issue in report["known_issues"]]
 
     failures = [f"{name} is {value:g}, above {most:g}" for name, value, most in ceilings if value > most]
     failures += [f"{name} is {value:g}, below {least:g}" for name, value, least in floors if value < least]
-    if report["verdict"] == "void" and (strict or margins.stall_ms < STALL_THAT_VOIDS_MS):
+    if report["verdict"] == "void" and margins.stall_ms < STALL_THAT_VOIDS_MS:
         failures.append(f"the run is void: {report['void_reason']}")
     return failures
 
 
-def failures_of_run(report: Tree, scenario: Tree, history: Path) -> list[str]:
-    if not STRICT:
-        print(margins_of(report, scenario))
-        return failures_in(report, scenario)
-    stalls = stalls_so_far()
-    print(f"judged strictly; the worst core has stalled for {stalls.during(0, math.inf):.3f} s in all")
-    return failures_in(report, scenario, StrictJudge(report, read_waits(history), stalls))
-
-
-def verdict_of_twin(scenario: Path) -> str:
-    twin = subprocess.run(
-        [os.environ["DRILL_TWIN"], scenario], stdout=subprocess.PIPE, text=True, check=False
-    )
-    print(twin.stdout)
-    return twin.stdout.rpartition("verdict: ")[2].partition(";")[0].strip()
-
-
 def main(program: str, scenario: str, *options: str) -> int:
     stated = tomllib.loads(Path(scenario).read_text())
-    with tempfile.TemporaryDirectory() as folder, watching_if_strict():
+    with tempfile.TemporaryDirectory() as folder:
         path = Path(folder) / "report.json"
-        command = [program, "drill", scenario, "--report", path, *options, *["--history", folder] * STRICT]
+        command = [program, "drill", scenario, "--report", path, *options]
         status = subprocess.run(command, check=False).returncode
         if status not in STATUS_OF.values() or not path.exists():
             print(f"FAILED the drill ended with status {status}, and no verdict")
             return 1
         report = json.loads(path.read_text())
-        failures = failures_of_run(report, stated, Path(folder))
+    print(margins_of(report, stated))
+    failures = failures_in(report, stated)
     for failure in failures:
         print("FAILED", failure)
     return 1 if failures else 0

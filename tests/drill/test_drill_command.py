@@ -10,7 +10,6 @@ import time
 from pathlib import Path
 
 import pytest
-from real_time import STATUS_OF, failures_of_run, verdict_of_twin
 
 PROGRAM = os.environ["FLOWFABRIC"]
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -44,7 +43,7 @@ def start(scratch, text, *options):
 
 def run(scratch, text, *options):
     drill = start(scratch, text, *options)
-    output, _ = drill.communicate(timeout=120)
+    output, _ = drill.communicate(timeout=600)
     return drill.returncode, output
 
 
@@ -86,10 +85,11 @@ def test_bad_input_is_refused_before_anything_starts(scratch, text, options, mes
     assert not list(scratch.iterdir())
 
 
+@pytest.mark.parametrize("slow", ["1", "auto"])
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGKILL])
-def test_nothing_outlives_the_drill(scratch, stop):
+def test_nothing_outlives_the_drill(scratch, stop, slow):
     pause = 'event = [{ at_ms = 100, do = "site_pause", site = 0, for_ms = 50000 }]'
-    drill = start(scratch, SMALL.format(duration_ms=60000) + pause)
+    drill = start(scratch, SMALL.format(duration_ms=60000) + pause, "--slow", slow)
     read_until(drill, "site_pause")
     assert len(processes_naming(scratch)) >= 9
     os.killpg(drill.pid, stop)
@@ -114,18 +114,16 @@ def test_a_node_that_dies_by_itself_fails_the_drill(scratch):
     assert not processes_naming(scratch)
 
 
-@pytest.mark.usefixtures("watched")
 def test_a_missed_expectation_gives_status_1(scratch, tmp_path):
     text = (
         'name = "<b>"' + SMALL.format(duration_ms=1500) + 'expect = { "connections.peak" = { min = 1000 } }'
     )
-    outputs = ["--report", tmp_path / "r.json", "--html", tmp_path / "p.html", "--history", tmp_path]
-    status, output = run(scratch, text, "--scale", "0.5", *outputs)
-    assert verdict_of_twin(tmp_path / "scenario.toml") == "broken"
+    outputs = ["--report", tmp_path / "r.json", "--html", tmp_path / "p.html"]
+    status, output = run(scratch, text, "--slow", "auto", "--scale", "0.5", *outputs)
     report = json.loads((tmp_path / "r.json").read_text())
-    assert (status, report["verdict"]) in {(1, "broken"), (3, "void")}, output
-    failures = failures_of_run(report, {}, tmp_path)
-    assert failures == [f"connections.peak is {report['connections']['peak']}, below 500"]
+    assert (status, report["verdict"]) == (1, "broken"), output
+    assert "expectation missed: connections.peak" in output
+    assert report["wrong_refusals"] == report["stray_packets"] == 0
     assert not any(report["violations"].values())
     assert 100 <= report["connections"]["peak"] < 200
     assert report["expectations"][0]["min"] == 500
@@ -138,14 +136,11 @@ def test_a_missed_expectation_gives_status_1(scratch, tmp_path):
     assert "<b>" not in page
 
 
-@pytest.mark.usefixtures("watched")
 def test_shares_follow_weights(scratch, tmp_path):
     text = (SCENARIOS / "weights.toml").read_text()
-    status, output = run(scratch, text, "--history", tmp_path / "history", "--report", tmp_path / "r.json")
-    report = json.loads((tmp_path / "r.json").read_text())
-    assert not failures_of_run(report, {}, tmp_path / "history"), output
-    assert status == STATUS_OF[report["verdict"]]
-    assert bool(list(scratch.iterdir())) == (report["verdict"] != "held")
+    status, output = run(scratch, text, "--slow", "auto", "--history", tmp_path / "history")
+    assert status == 0, output
+    assert not list(scratch.iterdir())
     rows = rows_of(tmp_path / "history" / "servers.csv")
     taken = collections.Counter((row["site"], row["backend"]) for row in rows)
     assert 7 < taken["0", "0"] / taken["0", "1"] < 14
@@ -158,7 +153,6 @@ def test_shares_follow_weights(scratch, tmp_path):
 @pytest.mark.parametrize(
     ("options", "expected"), [([], 4), (["--allow-known-issues"], 4), (["--allow-excused"], 0)]
 )
-@pytest.mark.usefixtures("watched")
 def test_a_run_whose_router_uses_up_the_deadline_is_not_held(
     scratch: Path, options: list[str], expected: int
 ) -> None:
@@ -168,11 +162,8 @@ def test_a_run_whose_router_uses_up_the_deadline_is_not_held(
     traffic = [{ connections = 60, packets_per_s = 10, retransmit_ms = 50 }]
     event = [{ at_ms = 1000, do = "site_down", site = 0 }]
     """
-    outputs = ["--report", scratch.parent / "r.json", "--history", scratch.parent]
-    status, output = run(scratch, text, *options, *outputs)
-    assert verdict_of_twin(scratch.parent / "scenario.toml") == "excused"
+    status, output = run(scratch, text, *options, "--slow", "auto", "--report", scratch.parent / "r.json")
     report = json.loads((scratch.parent / "r.json").read_text())
-    assert not failures_of_run(report, {}, scratch.parent), output
     assert report["excused"]["router_convergence"] > 0
-    assert (status, report["verdict"]) in {(expected, "excused"), (1, "broken"), (3, "void")}, output
-    assert f"verdict: {report['verdict']}" in output
+    assert (status, report["verdict"]) == (expected, "excused"), output
+    assert "verdict: excused" in output

@@ -10,7 +10,6 @@ import time
 from pathlib import Path
 
 import pytest
-from strict_judge import Tree
 
 PROGRAM = os.environ["FLOWFABRIC"]
 SCENARIO = """
@@ -74,7 +73,7 @@ def test_the_status_follows_from_the_results(
     verdict: str,
     status: int,
 ) -> None:
-    part: Tree = json.loads(flawless)
+    part = json.loads(flawless)
     for (*path, last), value in changes.items():
         functools.reduce(operator.getitem, path, part)[last] = value
     (tmp_path / "part").write_text(json.dumps(part))
