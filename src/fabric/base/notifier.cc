@@ -60,11 +60,6 @@ void Notifier::reset_unheard(const Flow& flow, uint32_t seq, Counter why) {
 
 void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { send(refusal(flow, isn, why)); }
 
-void Notifier::refuse_ahead(const Flow& flow, uint32_t isn, Counter why) {
-  const Notice notice = refusal(flow, isn, why);
-  if (!flow.is_tcp() || affords(notice, reset_bytes(flow))) send(notice);
-}
-
 // Some kinds come in bulk, and to addresses that may be forged.
 void Notifier::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
   const bool in_bulk = is_for_want_of_a_turn(why) || why == msg::Refusal::kNoBackend;

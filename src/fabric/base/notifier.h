@@ -41,8 +41,6 @@ class Notifier {
   void reset_unheard(const Flow& flow, uint32_t seq, Counter why = Counter::kResetUnanswered);
   // Ends an attempt to connect. A UDP flow's needs a proof too, since its ICMP error names only the tuple.
   void refuse(const Flow& flow, uint32_t isn, Counter why);
-  // The same at a gate. It only saves the client time, since the ingress refuses it too at its deadline.
-  void refuse_ahead(const Flow& flow, uint32_t isn, Counter why);
   // The same after a round. Most TCP clients are told twice, since their next SYN may be too late.
   void refuse(const Flow& flow, uint32_t isn, msg::Refusal why);
   // Answers a packet, other than a RST, for a port of no service.

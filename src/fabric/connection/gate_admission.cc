@@ -64,7 +64,7 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   }
   if (is_new) {
-    hold = finds_place(admit, key, packet.seq) ? begin_hold(key, packet) : nullptr;
+    hold = finds_place(admit, key) ? begin_hold(admit, key, packet) : nullptr;
     if (hold == nullptr) return;
     first_admits_[static_cast<uint32_t>(hold->id)] = static_cast<uint32_t>(name_of(admit, *hold));
     if (admit.may_be_old && listing_.doubted_for() > 0s && !backends_.has_one_server(hold->backend)) {
@@ -72,7 +72,7 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
       hold->keep_until = to_seconds(node_.now()) + listing_.doubted_for();
     }
   } else if (!hold->has_seen_syn(packet.seq) && must_leave(*hold)) {
-    return refuse(key, packet.seq, Counter::kRefusedNoBackend);
+    return refuse(admit, key, msg::Refusal::kNoBackend);
   }
   const bool is_needless = key.flow.is_tcp()
                                ? is_copy && has_answered(*hold, packet)
@@ -97,20 +97,16 @@ bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Pa
   const bool is_blocked = node_.rules.blocks(key.flow);
   if (!is_blocked && !limits_.refuses(packet, hold))
     return hold != nullptr && delivery_.turns_away_stranger(*hold, packet);
-  // The ingress tells the client, since a limit may admit the tuple's next packet while an error is on its
-  // way.
-  homes_.release_later(key);
-  node_.transport.send(admit.ingress,
-                       msg::Refused{admit.id, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited});
+  refuse(admit, key, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited);
   return true;
 }
 
-bool GateAdmission::finds_place(const msg::Admit& admit, const Key& key, uint32_t isn) {
+bool GateAdmission::finds_place(const msg::Admit& admit, const Key& key) {
   constexpr double kWithProof = 1 + kProvenShare / kRepeatersShare;
   if (may_be_refused(admit, key)) {
     node_.counters.add(Counter::kDropRejectedAdmit);
   } else if (!has_place(key.flow, key.flow.is_tcp() ? kWithProof : 1)) {
-    refuse(key, isn, Counter::kRefusedTableFull);
+    refuse(admit, key, msg::Refusal::kTableFull);
   } else if (!admit.proven && !has_place(key.flow, static_cast<double>(admit.repeated))) {
     homes_.release_later(key);
     node_.transport.send(admit.ingress,
@@ -143,8 +139,10 @@ bool GateAdmission::has_come_before(const msg::Admit& admit, const Hold& hold) {
          std::exchange(later_admits_[name], true);
 }
 
-void GateAdmission::refuse(const Key& key, uint32_t isn, Counter why) {
-  node_.notifier.refuse_ahead(key.flow, isn, why);
+// The ingress tells the client and counts it, since this gate may admit the tuple's next packet while an
+// error is on its way.
+void GateAdmission::refuse(const msg::Admit& admit, const Key& key, msg::Refusal why) {
+  node_.transport.send(admit.ingress, msg::Refused{admit.id, why});
   homes_.release_later(key);
 }
 
@@ -180,7 +178,7 @@ std::optional<uint16_t> GateAdmission::choose_backend(const Key& key, ServiceId 
   return asked == usual || !backends_.is_claimed({service, key.flow.service.port}) ? asked : std::nullopt;
 }
 
-Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
+Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const Packet& packet) {
   const std::optional<ServiceId> service = node_.services.admitting(key.flow);
   std::optional<uint16_t> backend = service ? choose_backend(key, *service, packet) : std::nullopt;
   if (backend && key.flow.is_tcp() &&
@@ -199,7 +197,7 @@ Hold* GateAdmission::begin_hold(const Key& key, const Packet& packet) {
     // The votes may still have an ended hold's route. Without it, the homes let them lapse.
     if (Peer* home = backend ? nullptr : view_.spreader(key.shard))
       node_.transport.send(*home, msg::Routed{key.flow, {node_.self.id, HoldId::kNone}, true});
-    refuse(key, packet.seq, backend ? Counter::kRefusedTableFull : Counter::kRefusedNoBackend);
+    refuse(admit, key, backend ? msg::Refusal::kTableFull : msg::Refusal::kNoBackend);
     return nullptr;
   }
   if (!key.flow.is_tcp()) node_.counters.add(Counter::kOpened);

@@ -24,18 +24,18 @@ class GateAdmission {
   // For a block, a limit, or another server's id. `hold` may be null.
   bool turns_away(const msg::Admit& admit, const Key& key, const Packet& packet, const Hold* hold);
   // If not, whoever must know has been told.
-  bool finds_place(const msg::Admit& admit, const Key& key, uint32_t isn);
+  bool finds_place(const msg::Admit& admit, const Key& key);
   bool may_be_refused(const msg::Admit& admit, const Key& key);
   bool must_leave(const Hold& hold) const;
   // With this part of the repeaters' share, from 0 to 1.
   bool has_place(const Flow& flow, double of_repeaters);
   // Both return null if the client has been refused.
-  Hold* begin_hold(const Key& key, const Packet& packet);
+  Hold* begin_hold(const msg::Admit& admit, const Key& key, const Packet& packet);
   std::optional<uint16_t> choose_backend(const Key& key, ServiceId service, const Packet& packet) const;
   void note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet);
   void announce_udp_flow(const msg::Admit& admit, const Hold& hold);
   bool has_come_before(const msg::Admit& admit, const Hold& hold);
-  void refuse(const Key& key, uint32_t isn, Counter why);
+  void refuse(const msg::Admit& admit, const Key& key, msg::Refusal why);
 
   Node& node_;
   AgentPorts& ports_;
