@@ -58,6 +58,7 @@ Entries from before 0.5.0 use these names:
 - [A backend of weight 0 kept a client with a fixed port for ever](weight-0-and-fixed-ports.md) (0.4.0)
 - [Nearest placement gave one address two hosts](first-choices.md) (0.5.1)
 - [Far sites, or one lost notice, gave an address two hosts](far-arbiters.md) (0.5.1)
+- [An address's first choice is told to all its homes](shared-choices.md) (0.6.0)
 
 ## Carrying connections through a site's loss
 

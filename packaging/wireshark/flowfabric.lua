@@ -101,7 +101,7 @@ local MESSAGES = {
   { "GetNetworks", "is_new" },
   { "Networks", "at bits:bytes" },
   { "LastHold", "hold is_doubted" },
-  { "Settle", "id flow:flow host" },
+  { "Settle", "id flow:flow host is_final" },
   { "Settled", "id host" },
   { "Reused", "id" },
   { "HalfOpen", "flow:flow route:Route is_so spread" },

@@ -153,12 +153,73 @@ TEST_F(LostNotices, AreMadeGoodBeforeTheFirstChoiceLapses) {
   EXPECT_EQ(split_addresses(2 * kAddresses), 0);
 }
 
-using KnownIssueAffinity = LostNotices;
-
-TEST_F(KnownIssueAffinity, OutlastsALostNoticeAndItsArbitersDeath) {
+TEST_F(LostNotices, SplitNoAddressThoughItsArbiterDies) {
   fabric.frozen = {2};
   open_at(3, 2, Protocol::kUdp);
-  const size_t split = split_addresses(2 * kAddresses);
+  EXPECT_EQ(split_addresses(2 * kAddresses), 0);
+}
+
+// The parameters are the forwarder that dies, and the one at which the second connections enter.
+// NOLINTNEXTLINE(misc-multiple-inheritance)
+struct DyingArbiter : NearestWithAffinity, testing::WithParamInterface<std::pair<uint32_t, uint32_t>> {};
+
+// The handshakes are unfinished, so no host has spoken.
+TEST_P(DyingArbiter, TakesNoChoiceWithIt) {
+  const auto [victim, entry] = GetParam();
+  open_at(1, 1, Protocol::kTcp);
+  fabric.run_for(100ms);
+  fabric.frozen = {victim};
+  fabric.run_for(500ms);
+  open_at(entry, 2, Protocol::kUdp);
+  EXPECT_EQ(split_addresses(2 * kAddresses), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pairs, DyingArbiter,
+                         testing::Values(std::pair(1U, 2U), std::pair(1U, 3U), std::pair(2U, 3U),
+                                         std::pair(3U, 2U)));
+
+// Whatever is sent to the third forwarder is lost while the first flows open.
+TEST_F(NearestWithAffinity, AHomeThatHasMissedAChoiceIsToldAgain) {
+  fabric.frozen = {3};
+  open_at(1, 1, Protocol::kTcp);
+  fabric.run_for(80ms);
+  fabric.frozen.clear();
+  fabric.run_for(200ms);
+  fabric.frozen = {2};
+  open_at(3, 2, Protocol::kUdp);
+  EXPECT_EQ(split_addresses(2 * kAddresses), 0);
+}
+
+// The second site has yet to read of the third host's new weight.
+struct ChangingHosts : NearestWithAffinity {
+  ChangingHosts() {
+    fabric.settings.services.front().placement = Placement::kAnywhere;
+    for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
+    const auto behind = std::make_shared<Membership>(*fabric.membership());
+    auto hosts = std::make_shared<std::vector<HostRecord>>(*behind->sites[2].hosts);
+    for (BackendRecord& backend : hosts->front().backends) backend.weight = 1;
+    behind->sites[2].hosts = hosts;
+    build_steering(*behind, nullptr);
+    fabric.forwarder(2).on_membership(behind, fabric.now);
+    fabric.run_for(6s);
+  }
+
+  size_t split_with_a_gap_of(Duration gap) {
+    open_at(1, 1, Protocol::kTcp);
+    fabric.run_for(gap);
+    open_at(2, 2, Protocol::kUdp);
+    return split_addresses(2 * kAddresses);
+  }
+};
+
+TEST_F(ChangingHosts, SplitNoAddressWhoseConnectionsAreATripApart) {
+  EXPECT_EQ(split_with_a_gap_of(20ms), 0);
+}
+
+using KnownIssueAffinity = ChangingHosts;
+
+TEST_F(KnownIssueAffinity, OutlastsAChangeOfHostsThoughTwoSitesChooseAtOnce) {
+  const size_t split = split_with_a_gap_of(0ms);
   expect_known_issue("two hosts", [&] { EXPECT_EQ(split, 0) << "addresses have two hosts"; });
 }
 

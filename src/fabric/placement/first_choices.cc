@@ -49,7 +49,8 @@ void FirstChoices::on_place(Peer& from, const msg::Place& place) {
                                         [&](NodeId host) { return node_.peers.may_be_retired(host); }));
   if (choice == nullptr) return answer(asker, resident);
   choice->askers.push_back(asker);
-  choice->asked_at = node_.now();
+  choice->flow = flow;
+  choice->since = node_.now();
   ask_arbiter(*choice);
 }
 
@@ -61,22 +62,20 @@ Peer* FirstChoices::arbiter(const Key& address) const {
 }
 
 // A live arbiter that does not answer may have chosen another host, so the askers' clients must try again.
-// But one that has never answered may be of a release that skips the question.
 void FirstChoices::ask_arbiter(Choice& choice) {
-  const Duration waited = node_.now() - choice.asked_at;
-  if (waited >= kDeadline) return choices_.erase(choice);
+  if (node_.now() - choice.since >= kDeadline) return choices_.erase(choice);
   Peer* home = arbiter(choice.key);
   if (home == nullptr) return settle(choice);
-  if (!arbiters_.contains(home->info.id) &&
-      waited >= patience_for(std::max(node_.peers.round_trip(*home), kLongestTrip)))
-    return settle(choice);
-  node_.transport.send(*home, msg::Settle{choice.id, choice.askers.front().place.open.flow, choice.host});
+  node_.transport.send(*home, msg::Settle{choice.id, choice.flow, choice.host, /*is_final=*/false});
   choices_.schedule(choice,
                     node_.now() + std::min(patience_for(node_.peers.round_trip(*home)), kBetweenQuestions));
 }
 
 void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
   const std::optional<Key> address = address_key(node_, request.flow);
+  if (Choice* open = address && request.is_final ? choices_.find(*address) : nullptr;
+      open != nullptr && !open->askers.empty())
+    take(*open, request.host);
   const NodeId earlier = address ? host_in_force(*address) : request.host;
   if (address && earlier == NodeId::kNone) {
     if (Choice* choice = record(*address, request.host)) settle(*choice);
@@ -85,17 +84,35 @@ void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
 }
 
 void FirstChoices::on_settled(const Peer& from, const msg::Settled& settled) {
-  if (arbiters_.insert(from.info.id).second)
-    absl::erase_if(arbiters_, [&](NodeId id) { return node_.peers.find(id) == nullptr; });
   Choice* choice = choices_.find(settled.id);
-  if (choice == nullptr || choice->askers.empty()) return;
-  if (node_.peers.accepts(settled.host, service_of(choice->key))) choice->host = settled.host;
-  settle(*choice);
+  if (choice == nullptr) return;
+  if (!choice->askers.empty()) take(*choice, settled.host);
+  choice->unaware.remove(from.info.site);
+}
+
+void FirstChoices::take(Choice& choice, NodeId host) {
+  if (node_.peers.accepts(host, service_of(choice.key))) choice.host = host;
+  settle(choice);
 }
 
 void FirstChoices::settle(Choice& choice) {
+  choice.since = node_.now();
+  choice.unaware = choice.askers.empty() ? SiteSet{} : ~SiteSet::only(node_.self.site);
+  tell_other_homes(choice);
   for (const Asker& asker : std::exchange(choice.askers, {})) answer(asker, choice.host);
-  choices_.schedule(choice, node_.now() + kChoiceLasts);
+}
+
+void FirstChoices::tell_other_homes(Choice& choice) {
+  const Duration age = node_.now() - choice.since;
+  if (age >= kChoiceLasts) return choices_.erase(choice);
+  const ShardId shard = choice.key.shard;
+  choice.unaware = (choice.unaware & SiteSet::first(node_.settings.sites)).where([&](SiteId site) {
+    return seats_.health(shard, site) != Health::kDead;
+  });
+  if (choice.unaware.empty() || age >= kDeadline || (age > Duration{} && !node_.load.may_resend()))
+    return choices_.schedule(choice, choice.since + kChoiceLasts);
+  seats_.send(shard, msg::Settle{choice.id, choice.flow, choice.host, /*is_final=*/true}, ~choice.unaware);
+  choices_.schedule(choice, node_.now() + kBetweenQuestions);
 }
 
 void FirstChoices::answer(const Asker& asker, NodeId host) {
@@ -104,12 +121,14 @@ void FirstChoices::answer(const Asker& asker, NodeId host) {
 
 Time FirstChoices::tick() {
   return choices_.run(node_.now(), [this](Choice& choice) {
-    choice.askers.empty() ? choices_.erase(choice) : ask_arbiter(choice);
+    choice.askers.empty() ? tell_other_homes(choice) : ask_arbiter(choice);
   });
 }
 
 void FirstChoices::serialize(Archive& archive) {
-  choices_.serialize(archive, [&](Choice& choice) { archive(choice.host, choice.asked_at, choice.askers); });
+  choices_.serialize(archive, [&](Choice& choice) {
+    archive(choice.host, choice.flow, choice.since, choice.unaware, choice.askers);
+  });
 }
 
 }  // namespace ff

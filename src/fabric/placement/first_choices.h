@@ -2,10 +2,9 @@
 // address's home chooses one host for them all, and keeps that choice until the host can have spoken.
 //
 // With nearest placement each site would choose its own host. There, all homes take the choice that reaches
-// one of them first, the address's *arbiter*.
+// one of them first, the address's *arbiter*. The arbiter may die, and the sites may differ on the hosts, so
+// a home that has used a choice also tells all the others.
 #pragma once
-
-#include <absl/container/flat_hash_set.h>
 
 #include "fabric/placement/residents.h"
 #include "table/pending.h"
@@ -14,7 +13,7 @@ namespace ff {
 
 class FirstChoices {
  public:
-  FirstChoices(Node& node, const Seats& seats, const Residents& residents)
+  FirstChoices(Node& node, Seats& seats, const Residents& residents)
       : node_(node), seats_(seats), residents_(residents) {}
 
   void on_place(Peer& from, const msg::Place& place);
@@ -31,7 +30,9 @@ class FirstChoices {
 
   struct Choice : PendingItem {
     NodeId host = NodeId::kNone;
-    Time asked_at{};
+    Flow flow;
+    Time since{};               // It was first put to the arbiter then, or settled.
+    SiteSet unaware;            // Their homes have yet to confirm that they know of it.
     std::vector<Asker> askers;  // Those who wait for the arbiter's answer.
   };
 
@@ -39,13 +40,14 @@ class FirstChoices {
   Choice* record(const Key& address, NodeId host);
   Peer* arbiter(const Key& address) const;
   void ask_arbiter(Choice& choice);
+  void take(Choice& choice, NodeId host);
   void settle(Choice& choice);
+  void tell_other_homes(Choice& choice);
   void answer(const Asker& asker, NodeId host);
 
   Node& node_;
-  const Seats& seats_;
+  Seats& seats_;
   const Residents& residents_;
-  absl::flat_hash_set<NodeId> arbiters_;  // Those that have ever answered.
   Pending<Choice, true> choices_{node_.hasher};
 };
 

@@ -16,10 +16,11 @@ struct Placed {
   NodeId ingress;
   NodeId host;  // kNone if the runner is to choose.
 };
-struct Settle {  // From an address's home to its arbiter: let it have this host, unless it has another.
+struct Settle {  // Between an address's homes: let it have this host, unless it has another.
   uint64_t id;
   Flow flow;
   NodeId host;
+  bool is_final;  // The sender has used the choice. Otherwise it is asking the arbiter.
 };
 struct Settled {
   uint64_t id;
