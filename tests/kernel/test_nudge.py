@@ -21,6 +21,20 @@ def assert_carries(match):
         assert receive_exactly(other.connection, 2) == b"on"
 
 
+def test_a_slow_router_costs_over_a_second_without_the_nudge(tmp_path: Path) -> None:
+    """It costs about 1.15 s. On busy cores it can cost less, since a longer timeout may just span the gap."""
+    with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, False)) as lab:
+        arena = Arena(lab)
+        matches = arena.join_every_kind(2)
+        stood_s = arena.play(matches)
+        assert arena.nudges() == 0
+    assert [match for match in matches if match.client.error or match.server.error] == []
+    worst_s = max(match.added_delay_s for match in matches)
+    print(f"worst added delay: {worst_s:.3f} s; the machine stood for {stood_s:.3f} s")
+    assert worst_s > GAP_MS / 1000
+    assert worst_s > 1.05 - (0 if STRICT else stood_s)
+
+
 class SoftError(Exception):
     pass
 

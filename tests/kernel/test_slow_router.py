@@ -18,19 +18,18 @@ pytestmark = pytest.mark.usefixtures("watched_cores")
 SO_SNDBUFFORCE = 32
 
 
-@pytest.mark.parametrize("nudge", [True, False])
-def test_a_slow_router_costs_under_a_second_only_with_the_nudge(tmp_path: Path, nudge: bool) -> None:
-    """It costs about 0.94 s with it and 1.15 s without. NudgerTest has the exact times of the nudges."""
-    with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, nudge)) as lab:
+def test_a_slow_router_costs_under_a_second_with_the_nudge(tmp_path: Path) -> None:
+    """It costs about 0.94 s. test_nudge.py has the control, and NudgerTest the exact times of the nudges."""
+    with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
         arena = Arena(lab)
         matches = arena.join_every_kind(2)
         arena.play(matches)
-        assert (arena.nudges() > 0) == nudge
+        assert arena.nudges() > 0
     assert [match for match in matches if match.client.error or match.server.error] == []
     worst_s, worst_net_s = max(match.added_delay_s for match in matches), worst_net_delay_s(matches)
     print(f"worst added delay: {worst_s:.3f} s, and {worst_net_s:.3f} s without stalls")
     assert worst_s > GAP_MS / 1000
-    assert worst_net_s <= 1 if nudge else worst_s > 1.05
+    assert worst_net_s <= 1
 
 
 def test_a_window_that_reopens_in_a_gap_costs_under_a_second(tmp_path: Path) -> None:
