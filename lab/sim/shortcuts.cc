@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <cstdlib>
+
 namespace ff::lab::sim {
 
 std::optional<Without> Without::parse(std::string_view names) {
@@ -29,6 +31,11 @@ Shortcuts Without::choose(Random random) const {
     if (random.chance(share)) forgone.set(index);
   }
   return forgone;
+}
+
+Shortcuts forgone_by_environment() {
+  const char* names = std::getenv("WITHOUT");
+  return Without::parse(names != nullptr ? names : "").value().named;
 }
 
 std::string names_of(Shortcuts shortcuts) {

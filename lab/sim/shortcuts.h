@@ -18,6 +18,8 @@ struct Without {
   Shortcuts choose(Random random) const;
 };
 
+// For tests: those that WITHOUT names.
+Shortcuts forgone_by_environment();
 std::string names_of(Shortcuts shortcuts);
 // Whether one fault may make the fabric late without them.
 bool may_miss_deadlines(Shortcuts forgone);

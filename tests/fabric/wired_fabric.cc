@@ -1,5 +1,6 @@
 #include "tests/fabric/wired_fabric.h"
 
+#include "lab/sim/shortcuts.h"
 #include "wire/archive.h"
 
 namespace ff {
@@ -57,6 +58,7 @@ WiredFabric::WiredFabric(size_t max_flows, std::optional<size_t> max_holds, Shap
     : shape_(std::move(shape)), max_holds_(max_holds.value_or(max_flows)) {
   settings.sites = static_cast<SiteId>(shape_.sites());
   settings.shards = 64;
+  settings.forgone = lab::sim::forgone_by_environment();
   if (shape_.columns > 1) settings.small_fabric_nodes = 0;
   settings.max_flows = max_flows;
   membership_ = make_membership(shape_, settings.shards);

@@ -36,8 +36,7 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
 }
 
 inline Plan without_named_shortcuts(Plan plan) {
-  const char* names = std::getenv("WITHOUT");
-  plan.settings.forgone |= Without::parse(names != nullptr ? names : "").value().named;
+  plan.settings.forgone |= forgone_by_environment();
   if (plan.host_settings) plan.host_settings->forgone = plan.settings.forgone;
   return plan;
 }

@@ -49,7 +49,9 @@ sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
         node_file(topology, layout, node, {{std::string(kServiceV4), std::string(kServiceV6)}, {lab}, {lab}});
     if (role == Role::kAgent) file["servers"].as_table()->insert("link", lab.to_string());
     write_text(workspace.folder() / "node.toml", file);
-    return read_config(workspace.folder() / "node.toml").settings;
+    Settings settings = read_config(workspace.folder() / "node.toml").settings;
+    settings.forgone = sim::forgone_by_environment();
+    return settings;
   };
   sim::Plan plan{.settings = settings_of(Role::kForwarder),
                  .spare_sites = static_cast<size_t>(topology.spare_sites),
