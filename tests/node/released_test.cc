@@ -28,6 +28,7 @@ const fs::path kFolder = SOURCE_DIR "/tests/node/released-0.1.0";
 const fs::path kSecondFolder = SOURCE_DIR "/tests/node/released-0.2.0";
 const fs::path kFourthFolder = SOURCE_DIR "/tests/node/released-0.4.0";
 const fs::path kFifthFolder = SOURCE_DIR "/tests/node/released-0.5.0";
+const fs::path kSixthFolder = SOURCE_DIR "/tests/node/released-0.5.1";
 
 std::string content_of(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
@@ -464,6 +465,65 @@ TEST_F(FifthReleasedFiles, GiveTheSameVotesOrNoneIfAPageOfTheLedgerIsLost) {
           << bytes << " zeros at " << at;
     }
   }
+}
+
+// That fabric was killed with 24 UDP flows, from the ports 5001 to 5024. Nothing of it needs converting.
+class SixthReleasedFiles : public ReleasedTable {
+ protected:
+  static constexpr NodeId kHost{9};
+  static constexpr uint64_t kLedger = 8636117337372207858U;
+
+  SixthReleasedFiles() : ReleasedTable(kSixthFolder, kHost) {
+    fs::copy(kSixthFolder / "config", folder_);
+    fs::copy(kSixthFolder / "state_dir", folder_ / "west-state");
+    fs::permissions(folder_ / "fabric.key", fs::perms::owner_read);
+  }
+  ~SixthReleasedFiles() override { fs::remove_all(folder_); }
+
+  const fs::path folder_ = testing::TempDir() + "flowfabric-released-" + std::to_string(getpid());
+};
+
+TEST_F(SixthReleasedFiles, KeepAHostsConnectionsAndClaims) {
+  const Config config = read_config(folder_ / "agent.toml");
+  const HoldTable table = open();
+  EXPECT_EQ(table.size(), 5);
+  for (const uint16_t port : {5001, 5003, 5010, 5016, 5020})
+    EXPECT_NE(table.find(key(port, Protocol::kUdp)), nullptr) << port;
+  EXPECT_EQ(load_identity(config.agent, kHost), Identity{5360833525651680156U});
+  EXPECT_EQ(OverrideFile(config.agent).overrides().at("game0").weight, 7);
+  EXPECT_EQ(TableOwner::read(config.agent.state_dir).value().address, config.node.address);
+  const HeldClaim claim = ClaimFile(config.agent.state_dir, kHost).load().at({0, 7777});
+  EXPECT_EQ(claim.claimant.owner, "match1");
+  EXPECT_TRUE(claim.confirmed && claim.is_live());
+  EXPECT_TRUE(has_accepted_services(config));
+}
+
+TEST_F(SixthReleasedFiles, FitTheNodesSeatsAndClaimsInEtcd) {
+  const FabricRecord fabric =
+      decode_fabric({"fabric", content_of(kSixthFolder / "etcd/fabric@13"), EtcdRevision{13}});
+  EXPECT_EQ(fabric.wire_version, 5);
+  EXPECT_NO_THROW(check_fits(read_config(folder_ / "forwarder.toml"), fabric));
+  const auto membership = released_fabric(kSixthFolder).snapshot();
+  const SiteMembers& west = membership->sites[0];
+  EXPECT_EQ(std::ranges::count(west.seating->seats, NodeId{6}, &Seat::holder), kShards);
+  EXPECT_EQ(west.seating->lines.at(0).ledger, kLedger);
+  EXPECT_EQ(west.hosts->at(0).backends.at(0).weight, 7);
+  EXPECT_TRUE(membership->sites[2].hosts->at(0).backends.at(0).draining);
+  EXPECT_EQ(membership->claims.owner({0, 7777}), kHost);
+}
+
+TEST_F(SixthReleasedFiles, KeepAForwardersVotes) {
+  const Config config = read_config(folder_ / "forwarder.toml");
+  plant_ledger(config, content_of(kSixthFolder / "ledger"), "5 4 7a9d99e3 0 0 ");
+  const std::unique_ptr<LedgerFile> memory = open_ledger(config);
+  ASSERT_EQ(memory->id(), kLedger);
+  const Ledger ledger(memory.get(), kShards);
+  std::map<uint32_t, size_t> by_host;
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    const std::vector<msg::Listed> votes = ledger.read(static_cast<ShardId>(shard)).value();
+    for (const msg::Listed& vote : votes) ++by_host[static_cast<uint32_t>(vote.route.host)];
+  }
+  EXPECT_EQ(by_host, (std::map<uint32_t, size_t>{{7, 8}, {8, 11}, {9, 5}}));
 }
 
 }  // namespace
