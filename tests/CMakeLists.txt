@@ -49,7 +49,7 @@ target_precompile_headers(test_fabric PRIVATE <gmock/gmock.h> fabric/wired_fabri
 add_unit_tests(io ff_io)
 add_unit_tests(control ff_control)
 add_unit_tests(node ff_node)
-add_unit_tests(lab ff_lab)
+add_unit_tests(lab "ff_lab;ff_sim")
 add_unit_tests(drill ff_lab)
 add_unit_tests(xdp "ff_node;ff_lab")
 add_unit_tests(bench ff_core)
@@ -106,6 +106,7 @@ add_test(NAME drill.spread COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT
 set_tests_properties(drill.spread PROPERTIES LABELS drill PROCESSORS 4 TIMEOUT 900
                      ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 add_subdirectory(twin)
+include(shortcuts.cmake)
 add_subdirectory(independent)
 set_tests_properties(kernel.flood PROPERTIES PROCESSORS 16)
 set_tests_properties(kernel.churn PROPERTIES RUN_SERIAL TRUE)

@@ -11,7 +11,11 @@ set(wrong_resets
 add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --jobs 2 ${wrong_resets}
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2
     --allow KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines:1)
-# About half of those runs draw an optional setup, so these make up the usual one's share.
+add_test(NAME sim.seeds_without_shortcuts COMMAND flowfabric simulate --seed 1 --runs 130 --without drawn ${wrong_resets}
+    --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2
+    --allow KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines:1)
+set_tests_properties(sim.seeds_without_shortcuts PROPERTIES LABELS sim)
+# About half of the quick seeds draw an optional setup, so these make up the usual one's share.
 add_test(NAME sim.more_seeds CONFIGURATIONS strict COMMAND flowfabric simulate --seed 261 --runs 260 --jobs 2
     --allow KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn:3
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2)

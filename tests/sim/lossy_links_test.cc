@@ -56,6 +56,22 @@ bool checks_a_path(Bytes datagram) {
   return msg::checks_a_path(std::get<Opened>(read_unchecked(datagram)).body);
 }
 
+// Such a loss is not worth a detour.
+TEST(LightLoss, CostsFewClientsARetransmission) {
+  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0);
+  plan.traffic.retransmit.reset();
+  Stage stage(plan);
+  stage.players.connect_newcomers(300, 500ms);
+  for (SiteId from = 0; from < 3; ++from) {
+    for (SiteId to = 0; to < 3; ++to) stage.world.network.link(from, to).loss_percent = from == to ? 0 : 2;
+  }
+  stage.run_for(20s);
+  const auto has_waited = [](const Connection& connection) {
+    return connection.streams[static_cast<size_t>(Direction::kToServer)].worst_delay > 200ms;
+  };
+  EXPECT_LE(std::ranges::count_if(stage.world.history.connections(), has_waited), 30) << "of 300";
+}
+
 class LossyLinks : public Seeded {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinks, testing::Range<uint64_t>(1, 4));
 
