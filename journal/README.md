@@ -314,8 +314,9 @@ Entries from before 0.5.0 use these names:
 
 ## Handovers and upgrades
 
-**Read first:** [The upgrade from 0.4.0](upgrade-to-0.5.md) (0.5.0)
+**Read first:** [One wire version for 0.6.0, and no code for older programs](upgrade-to-0.6.md) (0.6.0)
 
+- [The upgrade from 0.4.0](upgrade-to-0.5.md) (0.5.0)
 - [A handover that was called off left its backends in etcd](called-off-handovers.md) (0.4.0)
 - [A successor that failed did harm](failed-successors.md) (0.3.0)
 - [The first upgrade, and replacing a dead machine](first-upgrade.md) (0.2.0)
@@ -656,8 +657,9 @@ Entries from before 0.5.0 use these names:
 
 ## Tests, reviews and the build
 
-**Read first:** [Did the tests get easier?](test-changes.md) (0.2.0)
+**Read first:** [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)
 
+- [Did the tests get easier?](test-changes.md) (0.2.0)
 - [A known issue could hide a regression, and a broken test could pass for one](bounded-known-issues.md) (0.4.0)
 - [A shorter CI, and two cores](ci-time.md) (0.3.0)
 - [A review of the code's design](code-review.md) (0.1.0)
@@ -679,4 +681,3 @@ Entries from before 0.5.0 use these names:
 - [A test of the agent's repairs failed by chance](flushed-rules-by-chance.md) (0.5.1)
 - [The trial of limits refused its own ordinary players](trial-of-limits.md) (0.5.1)
 - [CI's drills hold the promises' own limits](strict-drills.md) (0.6.0)
-- [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)
