@@ -44,14 +44,24 @@ class FlowFile {
       const Hold* hold = find_hold(flow_of(one.second.flow));
       return hold == nullptr || hold->id != one.first;
     });
-    if (std::exchange(written_, records_.size()) == records_.size() && file_.is_whole()) return;
+    if (written_ != records_.size()) rewrite();
+  }
+
+  // A write may have failed, as on a full disk.
+  void mend_file() {
+    if (!file_.is_whole()) rewrite();
+  }
+  void require_written() const { file_.require_written(); }
+
+ private:
+  void rewrite() {
+    written_ = records_.size();
     std::vector<Record> kept;
     kept.reserve(records_.size());
     for (const auto& [hold, one] : records_) kept.push_back(one);
     file_.replace(kept);
   }
 
- private:
   RecordFile<Record> file_;
   size_t written_ = 0;
   absl::flat_hash_map<HoldId, Record> records_;

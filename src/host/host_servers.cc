@@ -9,6 +9,7 @@
 namespace ff {
 namespace {
 
+constexpr Duration kBetweenMendings = 500ms;
 constexpr Duration kBetweenTidyings = 1min;
 constexpr Duration kVerdictIsFreshFor = 200ms;
 // A firewall's reload may take a port's rule away for a moment.
@@ -588,7 +589,12 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
   take_news();
   tell_waiting(find_hold, asked_since);
   lead_back(find_hold, asked_since);
-  records_.mend_file(now);
+  if (now - mended_at_ >= kBetweenMendings) {
+    mended_at_ = now;
+    records_.mend_file();
+    marks_.mend_file();
+    redirected_.mend_file();
+  }
   if (now - tidied_at_ >= kBetweenTidyings && !records_.empty()) {
     tidied_at_ = now;
     marks_.forget_ended(find_hold);

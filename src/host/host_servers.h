@@ -27,7 +27,11 @@ class HostServers {
   void resume(const Config& config, std::span<Hold> holds);
   // Throws unless a successor would find every server in state_dir.
   void require_written() const {
-    if (!records_.empty()) records_.require_written(), watch_.require_written();
+    if (records_.empty()) return;
+    records_.require_written();
+    watch_.require_written();
+    marks_.require_written();
+    redirected_.require_written();
   }
   void set_services(MachineServices services);
   // A successor calls this first when it has taken over, and none of those below before that.
@@ -152,6 +156,7 @@ class HostServers {
   absl::flat_hash_map<Endpoint, uint64_t> new_claimants_;  // Of some of their targets.
   bool has_changes_ = false;
   bool has_first_targets_ = false;  // Some of those ports may have got one.
+  Time mended_at_{};
   Time tidied_at_{};
   absl::flat_hash_map<HoldId, Loss> losses_;
   absl::flat_hash_map<HoldId, Loss> waiting_;    // When each first sent to its silent server.

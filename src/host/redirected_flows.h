@@ -15,6 +15,8 @@ class RedirectedFlows {
 
   // seen_as() has these only once they have been met.
   void load() { ports_.load(); }
+  void mend_file() { ports_.mend_file(); }
+  void require_written() const { ports_.require_written(); }
 
   // 0 if its server sees the client's own.
   uint16_t seen_port(const Hold& hold) const {

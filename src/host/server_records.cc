@@ -15,10 +15,8 @@ void ServerRecords::load() {
   }
 }
 
-void ServerRecords::mend_file(Time now) {
-  constexpr Duration kBetweenTries = 500ms;
-  if (file_.is_whole() || now - mended_at_ < kBetweenTries) return;
-  mended_at_ = now;
+void ServerRecords::mend_file() {
+  if (file_.is_whole()) return;
   std::vector<ServerRecord> records(positions_);
   for (const auto& [port, entries] : ports_) {
     for (const auto& [record, position] : entries) records[position] = record;

@@ -39,7 +39,7 @@ class ServerRecords {
   void load();
   void require_written() const { file_.require_written(); }
   // A write may have failed, as on a full disk.
-  void mend_file(Time now);
+  void mend_file();
   bool empty() const { return ports_.empty(); }
   size_t count(const bpf::PortKey& port) const { return of(port).size(); }
   // Pointers last until the next change.
@@ -69,7 +69,6 @@ class ServerRecords {
   void index(const ServerRecord& record, int change);
 
   RecordFile<ServerRecord> file_;
-  Time mended_at_{};
   size_t positions_ = 0;
   std::vector<size_t> free_;
   absl::flat_hash_map<bpf::PortKey, std::vector<Entry>> ports_;  // The one that was last asked for is last.

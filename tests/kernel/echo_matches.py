@@ -74,9 +74,13 @@ def backend_target(lab: Lab, targets: list[str]) -> Iterator[None]:
         reload(before)
 
 
-def stations_file(lab: Lab) -> Path:
+def state_dir(lab: Lab) -> Path:
     config = Path(lab.backend(0, 0)["config"])
-    table = config.parent / str(tomllib.loads(config.read_text())["agent"]["state_dir"]) / "table"
+    return config.parent / str(tomllib.loads(config.read_text())["agent"]["state_dir"])
+
+
+def stations_file(lab: Lab) -> Path:
+    table = state_dir(lab) / "table"
     return Path(f"{table.readlink()}.files" if table.is_symlink() else table.parent, "target-stations")
 
 

@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import pytest
-from echo_matches import empty_kernel_notes, hand_over, matches_lab
-from harness import Lab, readable, wait_until
+from echo_matches import empty_kernel_notes, hand_over, matches_lab, state_dir, stations_file
+from harness import PROGRAM, Lab, readable, wait_until
 from one_host import firewall
 from strict_host import (
     HOST,
@@ -143,7 +143,7 @@ def test_a_reply_that_nat_leads_back_needs_no_note(lab: Lab, family: int) -> Non
 
 
 class WrongFlowError(Exception):
-    """A reply has come from the other flow's port."""
+    """A datagram has passed for one of the other flow."""
 
 
 @pytest.mark.xfail(strict=True, raises=WrongFlowError, reason="docs/known-issues.md")
@@ -154,6 +154,38 @@ def test_known_issue_nor_does_one_from_a_server_at_the_second_port(lab: Lab) -> 
         both.client_speaks(0)
         both.server.sendto(b"state", both.players[1])
         if both.client.recvfrom(100)[1] != both.ends[1]:
+            raise WrongFlowError
+
+
+def test_no_handover_goes_ahead_before_the_file_has_the_port(lab: Lab) -> None:
+    file = state_dir(lab) / "flow-ports"
+    draft = file.with_suffix(".new")
+    with twins(lab, V4) as both:
+        draft.mkdir()  # It cannot be replaced.
+        file.unlink(missing_ok=True)
+        file.symlink_to("/dev/full")
+        both.join()
+        successor = lab.start(HOST, PROGRAM, "agent", "--take-over", "--config", lab.backend(0, 0)["config"])
+        assert successor.wait(20) != 0
+        wait_until(
+            lambda: any("has yet to take" in log.read_text() for log in lab.folder.rglob("*.log")),
+            "the reason",
+        )
+        draft.rmdir()
+        wait_until(file.is_file, "the file is mended", patience_s=3)
+        restart_agent(lab)
+        both.talk()
+
+
+@pytest.mark.xfail(strict=True, raises=WrongFlowError, reason="docs/known-issues.md")
+def test_known_issue_both_outlive_the_loss_of_that_file(lab: Lab) -> None:
+    with twins(lab, V4) as both:
+        both.join()
+        for folder in {state_dir(lab), stations_file(lab).parent}:
+            (folder / "flow-ports").unlink()
+        restart_agent(lab)
+        both.client.sendto(b"move", both.ends[1])
+        if both.server.recvfrom(100)[1] != both.players[1]:
             raise WrongFlowError
 
 
