@@ -241,6 +241,23 @@ void Faults::stop_etcd(Duration duration) {
                         [this, is_election] { is_election ? world_.etcd.elect() : world_.etcd.start(); });
 }
 
+void Faults::restart_without_etcd(Duration duration) {
+  Random& random = world_.random(Chance::kRestarts);
+  stop_etcd(duration);
+  const double share = random.one_of({0.7, 1.0, 1.0});
+  const double lost_disks = random.one_of({0.0, 0.0, 0.3, 1.0});
+  const Duration spread = random.one_of({Duration{}, duration / 8, duration / 2});
+  for (ForwarderProcess& forwarder : fleet_.forwarders) {
+    for (int left = random.chance(share) ? random.one_of({1, 1, 2}) : 0; left > 0; --left) {
+      const Duration down = std::min(random.any_scale(10ms, 3s), duration / 4);
+      world_.timeline.after(random.up_to(spread), [=, this, &forwarder, reboots = random.chance(lost_disks)] {
+        hold(reboots ? "reboots" : "crashes", {&forwarder}, reboots ? &Process::power_off : &Process::crash,
+             &Process::restart, down);
+      });
+    }
+  }
+}
+
 void Faults::lag_membership(Duration duration) {
   const SiteId site = any_site();
   const Duration lag = world_.random(Chance::kFaults).up_to(duration);

@@ -37,6 +37,21 @@ Counters Fleet::counters() const {
   return total;
 }
 
+// For the hosts, as the manual has it. A forwarder that waits for etcd does so only with the help of one.
+SiteSet Fleet::sites_that_speak() const {
+  SiteSet with_hosts;
+  for (const Host& host : hosts) {
+    if (host.running() && host.has_read_etcd()) with_hosts.add(host.node().site);
+  }
+  SiteSet speaking;
+  for (const ForwarderProcess& forwarder : forwarders) {
+    const SiteId site = forwarder.node().site;
+    if (forwarder.running() || (forwarder.awake() && forwarder.has_had_id() && with_hosts.has(site)))
+      speaking.add(site);
+  }
+  return speaking;
+}
+
 void Fleet::sample_outages() {
   staffed_.assign(world_.plan.sites.size(), false);
   for (const ForwarderProcess& forwarder : forwarders) {
@@ -48,6 +63,14 @@ void Fleet::sample_outages() {
   for (const Host& host : hosts)
     host_states_.push_back({host.node().site, host.running() && !host.unplugged(), host.kernel_answers(),
                             has_exits, host.sites_read()});
+  const Panel roll = Panel::of(world_.etcd.latest().site_record.roll.sites);
+  const SiteSet speaking = sites_that_speak();
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    Outages::HostState& host = host_states_[index];
+    const auto is_joined = [&](SiteId site) { return world_.network.joined(site, host.site); };
+    host.is_spoken_for = host.running && hosts[index].has_read_etcd() && roll.voters.has(host.site) &&
+                         roll.has_majority_in(speaking) && roll.voters.where(is_joined) == roll.voters;
+  }
   const auto works = [](const Process& process) { return process.running() && !process.unplugged(); };
   if (!std::ranges::all_of(forwarders, works)) world_.outages.note_other_fault();
   world_.outages.note_roll(world_.etcd.latest().site_record);

@@ -23,6 +23,7 @@ class Fleet {
 
  private:
   void sample_outages();
+  SiteSet sites_that_speak() const;
 
   World& world_;
   std::vector<bool> staffed_;

@@ -53,6 +53,7 @@ void ForwarderProcess::boot() {
   }
   const Snapshot& view = world_.etcd.view(node_.site);
   if (view->revision < registered_at(node_.id)) return take_care();
+  has_had_id_ = true;
   world_.timeline.trace("{} starts as #{}", name(), fmt::underlying(node_.id));
   ForwarderPorts& ports = *this;
   forwarder_ = std::make_unique<Forwarder>(new_settings(), node_, view, ports, local_now());

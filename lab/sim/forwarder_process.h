@@ -30,6 +30,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   // Null until a process has joined.
   const Forwarder* forwarder() const { return forwarder_.get(); }
   Announcement announcement() const;
+  bool has_had_id() const { return has_had_id_; }
   bool alive() const override { return forwarder_ || startup_; }
 
  private:
@@ -58,6 +59,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   uint16_t number_;
   int drains_ = 0;
   bool has_etcd_ = true;
+  bool has_had_id_ = false;
   std::unique_ptr<PlainLedgerMemory> ledger_;
   std::unique_ptr<StartupForwarder> startup_;
   bool has_early_membership_ = false;

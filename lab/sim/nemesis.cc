@@ -25,6 +25,7 @@ void Nemesis::start() {
   if (world_.plan.kind != Kind::kMixed && world_.plan.kind != Kind::kStorm) keep_hashes_apart();
   if (world_.plan.kind == Kind::kAmbush) return plan_ambush();
   choose_repertoire();
+  plan_restarts_without_etcd();
   plan_burst();
 }
 
@@ -216,6 +217,15 @@ void Nemesis::choose_repertoire() {
     take(views, 0.3);
     take(rest, race ? 0.08 : 0.25);
   }
+}
+
+// Two bursts would seldom overlap for long enough.
+void Nemesis::plan_restarts_without_etcd() {
+  Random& random = world_.random(Chance::kRestarts);
+  if (!random.chance(world_.plan.kind == Kind::kLong ? 0.5 : 0.2)) return;
+  const Duration phase = world_.plan.fault_phase;
+  const Duration delay = random.up_to(phase / 3);
+  strike_after(delay, &Faults::restart_without_etcd, random.between(phase / 2, phase));
 }
 
 // Half of the bursts wait for a connection to begin, and so hit its round.

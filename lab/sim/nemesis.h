@@ -42,6 +42,7 @@ class Nemesis {
   void aim(Duration after, Fault fault, Duration duration);
   Duration short_or_long();
   void choose_repertoire();
+  void plan_restarts_without_etcd();
   void plan_burst();
   void strike_burst();
   void plan_ambush();

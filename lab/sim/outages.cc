@@ -47,7 +47,7 @@ void Outages::sample(const std::vector<bool>& staffed, const std::vector<HostSta
       out |= staffed[from];
     }
 
-    if (out || majority_is_silent) extend(reach.out_of_touch);
+    if ((out || majority_is_silent) && !host.is_spoken_for) extend(reach.out_of_touch);
   }
 }
 

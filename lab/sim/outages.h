@@ -21,6 +21,7 @@ class Outages {
     bool kernel_answers = false;
     bool has_exits = false;  // Otherwise its replies go straight to the players.
     size_t sites_read = kMaxSites;
+    bool is_spoken_for = false;  // By most sites, whether their forwarders are registered or not.
   };
 
   Outages(const Timeline& timeline, const Network& network) : timeline_(timeline), network_(network) {}

@@ -37,13 +37,14 @@ class Process {
   bool unplugged() const { return unplugged_; }
 
   bool running() const { return joined() && pauses_ == 0; }
+  bool awake() const { return alive() && pauses_ == 0; }
+  bool has_read_etcd() const { return revision_ != Revision::kNone; }
   const NodeInfo& node() const { return node_; }
   const std::string& name() const { return name_; }
   // Of every process that has run on this machine.
   Counters counters() const;
 
  protected:
-  bool awake() const { return alive() && pauses_ == 0; }
   bool frozen() const { return freezes_ > 0; }
   virtual bool alive() const = 0;
   // It has its id.

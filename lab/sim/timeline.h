@@ -34,6 +34,7 @@ enum class Chance : uint8_t {
   kEtcd,
   kLinks,
   kPathChecks,
+  kRestarts,
   kCount
 };
 

@@ -105,10 +105,12 @@ local MESSAGES = {
   { "Settled", "id host" },
   { "Reused", "id" },
   { "HalfOpen", "flow:flow route:Route is_so spread" },
-  { "Outdated", "sequence" },
+  { "Outdated", "next channel" },
   { "Present", "is_answer" },
   { "Resent", "flow:flow isn is_question" },
   { "LastClaim", "written read_to" },
+  { "Plea", "sent has_monitor roll:RollCall sites" },
+  { "Reprieve", "asked roll:RollCall sites" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

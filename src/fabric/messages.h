@@ -26,11 +26,11 @@ using All =
             ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
             Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
             ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
-            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, LastClaim>;
+            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, LastClaim, Plea, Reprieve>;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
-                              GetRoster, Enrolled, Pass, LastClaim>;
+                              GetRoster, Enrolled, Pass, LastClaim, Reprieve>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
 using OnlyForStartup = mp_list<Roster, Outdated>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
@@ -42,8 +42,8 @@ using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fr
                          Moved, Owed, Outdated, Returned, Verified, Confirmed, NoPlace, Admitted, Passed,
                          PortsUsed, PortsHeard, NoWayBack, Proven, IsProven, Resent, NamedData, ForPlayer,
                          ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused>;
-using OnLiveness =
-    mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals, Way, LastClaim>;
+using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals,
+                           Way, LastClaim, Plea, Reprieve>;
 
 template <typename Message, typename List>
 constexpr bool kIn = boost::mp11::mp_contains<List, Message>::value;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "wire/archive.h"
@@ -19,8 +20,8 @@ class ReplayWindow {
   }
 
   bool is_too_old(uint64_t sequence) const { return sequence / kBits + kWords <= newest_word_; }
-  // No number beyond this has come.
-  uint64_t last() const { return newest_word_ * kBits + kBits - 1; }
+  // After the highest number that has come.
+  uint64_t next() const { return newest_word_ * kBits + std::bit_width(seen_[newest_word_ % kWords]); }
 
   // False for a repeat, and for a number so old that it might be one.
   bool accept(uint64_t sequence) {

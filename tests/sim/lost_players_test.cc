@@ -95,6 +95,26 @@ TEST(NoEtcd, NorAreClientsResetThatHearNothingForAWhile) {
   stage.run_for(60s);
 }
 
+// The other sites' homes have room for more connections than site 0's only forwarder.
+TEST(NoEtcd, NorAreThoseThatWouldOverfillTheForwardersTable) {
+  Plan plan = punctual_plan({1, 4, 4}, /*udp=*/0, 100ms, Kind::kMixed);
+  plan.host_settings = plan.settings;
+  plan.settings.max_flows = 16;
+  Steered stage(plan);
+  stage.world.findings.collect();
+  stage.stay_at(1, {});
+  for (int count = 0; count < 32; ++count, stage.run_for(100ms)) stage.players.connect_newcomers(1, 1s);
+  ASSERT_GT(std::ranges::count_if(stage.world.history.connections(),
+                                  [](const Connection& one) { return one.established && !one.ended; }),
+            20);
+  stage.stay_at(0, {});
+  stage.world.etcd.stop();
+  for (Process& forwarder : stage.fleet.forwarders) forwarder.power_off();
+  for (Process& forwarder : stage.fleet.forwarders) forwarder.power_on();
+  stage.run_for(10s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST(NoEtcd, NorAreThoseBehindACutLink) {
   ServedWithoutEtcd stage;
   Network& network = stage.world.network;

@@ -107,6 +107,11 @@ constexpr Duration kAdmitsFor = 10s;  // A host takes new tuples for so long aft
 constexpr Duration kLeaseLasts = kFenceAfter - kAdmitsFor;
 constexpr Duration kLeaseRenewedWith = 60s;  // Left until the fence.
 static_assert(kLeaseRenewedWith < kLeaseLasts && kLeaseLasts + kMargin < kRetireAfter);
+// The reprieves that count together were asked for within the first of these, and each one's grounds had held
+// for the second. So all held at once, for long enough that a steward has noticed.
+constexpr Duration kReprievesComeWithin = 2s;
+constexpr Duration kGroundsHoldFor = 5s;
+static_assert(kReprievesComeWithin + 2 * kDeadAfter + kFailureKnownWithin < kGroundsHoldFor);
 // From the verdict on a host that stays dead.
 constexpr Duration kDeadHostsSynsOverAfter = kReportVouchesFor + kAdmitsFor + kRetirementWait;
 constexpr Duration kIsnKeptFor = kSpan + kMargin;  // By a home, from the last proposal with it or later.

@@ -1,5 +1,6 @@
 #include "fabric/cluster/member.h"
 
+#include "fabric/cluster/reprieve.h"
 #include "fabric/cluster/service_reports.h"
 
 namespace ff {
@@ -91,6 +92,8 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   const Membership* membership = node_.peers.membership();
   if (membership == nullptr) {
     for (const auto& [id, answered] : monitors_) send_to(*node_.peers.find(id));
+    // A startup forwarder sends no views, but may have asked for routes.
+    for (const NodeId id : node_.peers.unlisted()) plead(*node_.peers.find(id));
     return;
   }
   beat.known = membership->revision;
@@ -112,7 +115,14 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
     // No monitor of ours is left to tell another site that its link to us is whole.
     beat.reply = monitor->info.site != node_.self.site && node_.peers.hears_directly(*monitor);
     send_to(*monitor);
+    plead(*monitor);
   }
+}
+
+void Member::plead(Peer& forwarder) {
+  if (!pleads_) return;
+  node_.transport.send(forwarder, msg::Plea{to_wire(node_.now()), !lacks_local_views(),
+                                            node_.peers.roll_call(), ReprieveGrounds::sites_of(node_)});
 }
 
 // What came before a pause is still in the socket.

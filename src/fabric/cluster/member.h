@@ -27,6 +27,8 @@ class Member {
   bool is_spared_as_monitor() const;
 
   void set_flooded(bool is_so) { is_flooded_ = is_so; }
+  // For a host that is out of touch.
+  void set_pleading(bool is_so) { pleads_ = is_so; }
   bool beat_due();
   // Fills in the beat's membership and the times that it lacks, and sends it.
   // The monitors of other sites get `sent_afar` for its time, if there is one.
@@ -49,6 +51,7 @@ class Member {
   bool answers(NodeId monitor) const;
   void choose_monitors(const std::vector<ForwarderRecord>& forwarders, Chosen& chosen);
   void choose_unlisted(Chosen& chosen) const;
+  void plead(Peer& forwarder);
   void reply_to_others(const Chosen& chosen, msg::Beat beat);
 
   Node& node_;
@@ -57,6 +60,7 @@ class Member {
   uint32_t beats_ = 0;
   StrainGauge strain_;
   bool is_flooded_ = false;
+  bool pleads_ = false;
   // When each monitor last answered, and each forwarder was first tried. These times are on the awake clock.
   std::map<NodeId, Time> monitors_;
   std::map<NodeId, Time> tried_;

@@ -76,6 +76,17 @@ struct Beat {
   Strain strain;
   bool flooded;  // A forwarder defers first packets, or many go unconfirmed.
 };
+struct Plea {  // It follows each Beat of a host that is out of touch: see fabric/cluster/reprieve.h.
+  uint64_t sent;
+  bool has_monitor;  // In its own site.
+  RollCall roll;
+  uint8_t sites;  // How many the fabric lists.
+};
+struct Reprieve {
+  uint64_t asked;  // The plea's `sent`.
+  RollCall roll;
+  uint8_t sites;
+};
 struct ServiceVersions {  // See fabric/cluster/service_reports.h.
   EtcdRevision ready;     // Every living node is ready for this one.
   EtcdRevision newest;    // Some node has read this one.

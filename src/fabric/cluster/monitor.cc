@@ -60,6 +60,16 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat, bool serves) {
   if (!deaf) watched.listened = hear(from, beat.clock);
 }
 
+// Its reports must say that the host lives, in a way that the host's own site cannot overrule.
+void Monitor::on_plea(Peer& from, const msg::Plea& plea) {
+  if (!active()) return;
+  WatchedNode& host = watched_.watch(from.info);
+  const bool is_heard = host.listened.contact(node_.clocks) == Contact::kDirect &&
+                        (from.info.site == node_.self.site || host.has_heard_us);
+  host.grounds.note(is_heard, node_.now());
+  host.grounds.answer(node_, from, plea);
+}
+
 // A deaf node's datagrams must not overrule the verdict that is to come.
 void Monitor::note_hearing(Peer& from, bool deaf) const {
   const Time now = node_.clocks.awake();

@@ -18,6 +18,7 @@ class Monitor {
   // `serves`: the beat makes or keeps this forwarder a monitor.
   void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
+  void on_plea(Peer& from, const msg::Plea& plea);
   void on_echo(Peer& from, const msg::Echo& echo);
   void on_kernel_echo(const KernelEcho& echo) { watched_.on_kernel_echo(echo); }
   void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }

@@ -64,7 +64,7 @@ void RetirementWaits::time_absences() {
 }
 
 // Such a host stops itself once nobody keeps it in touch. A site may do so until it has read of the
-// retirement.
+// retirement, and sites with no monitor may reprieve it while we have no quorum.
 void RetirementWaits::time_dismissals() {
   const Peers& peers = node_.peers;
   const Time now = node_.clocks.awake();
@@ -74,6 +74,7 @@ void RetirementWaits::time_dismissals() {
     const auto known = before.find(retirement.host);
     Dismissal& dismissal = dismissals_[retirement.host] =
         known != before.end() ? known->second : Dismissal{now, {}};
+    if (!peers.has_quorum() && peers.since_quorum_lost() >= kDeadAfter) dismissal.untouched_since = now;
     for (SiteId site = 0; site < node_.settings.sites; ++site) {
       const bool is_out = peers.has_quorum() && peers.site_health(site) == Health::kDead;
       if (!is_out && !dismissal.known_in.has(site)) dismissal.untouched_since = now;

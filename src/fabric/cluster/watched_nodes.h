@@ -5,6 +5,7 @@
 #include <map>
 
 #include "fabric/cluster/listened.h"
+#include "fabric/cluster/reprieve.h"
 #include "fabric/cluster/stall.h"
 #include "fabric/cluster/strain.h"
 #include "fabric/cluster/two_way.h"
@@ -18,6 +19,7 @@ struct WatchedNode {
   Speaker speaker;
   bool has_heard_us = false;
   Stall stall;
+  ReprieveGrounds grounds;
 
   Contact contact(const Clocks& clocks) const;
   Contact at_worst(const Clocks& clocks) const;

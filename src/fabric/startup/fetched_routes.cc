@@ -40,8 +40,8 @@ bool FetchedRoutes::put(const Flow& flow, const Entry& entry) {
   const auto rank = [](const Entry& one) { return std::pair(bool{one.given}, one.at()); };
   if (Entry* known = table_.find(key)) {
     if (!lasts(*known) || rank(entry) >= rank(*known)) *known = entry;
-  } else if (table_.size() < node_.settings.max_flows) {
-    table_.add(key, entry);
+  } else {
+    table_.add(key, entry);  // Past any limit, as in a rebuild: a client with no route would be reset.
   }
   waiters_.tell(flow, entry.route());
   return true;
@@ -100,7 +100,8 @@ bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
 
 Time FetchedRoutes::ask_agents() {
   if (next_sweep_.due(node_.now())) sweep_ = {};
-  const Time due = sweep_.run(node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
+  const Time due = sweep_.run(
+      node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
   if (due != Time::max() || !std::exchange(asks_again_, false)) return due;
   sweep_ = {};
   return node_.now();

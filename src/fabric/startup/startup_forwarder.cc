@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "fabric/cluster/reprieve.h"
 #include "fabric/cluster/roster.h"
 #include "fabric/connection/joiner.h"
 #include "fabric/connection/moved_packets.h"
@@ -65,13 +66,20 @@ struct StartupForwarder::Speaker {
     const bool is_stranded = lacks_help() && !has_read_etcd() && has_run_for(kMonitorsSpeakWithin);
     if (is_stranded && beat.host && beat.known != Revision::kNone) roster.on_heartbeat(from);
   }
+  // Monitors send nothing to a forwarder that has been removed, so a host of the site must say that it has
+  // none.
+  void on(Peer& from, const msg::Plea& plea) {
+    if (node.peers.membership() == nullptr) return;
+    if (from.info.site == node.self.site) vacancy.note(!plea.has_monitor, node.now());
+    vacancy.answer(node, from, plea);
+  }
   void on(Peer& from, const msg::Roster& piece) { roster.on_piece(from, piece); }
   void on(const Peer& from, const msg::View& view) {
-    news |= passer.hear(from, view.clock, sites_missed(view, &msg::SiteView::contact));
+    hear_monitor(from, view.clock, sites_missed(view, &msg::SiteView::contact));
     for (const msg::SiteView& site : view.sites) heard = std::max(heard, site.covers);
   }
   void on(const Peer& from, const msg::Report& report) {
-    news |= passer.hear(from, report.clock, sites_missed(report, std::identity()));
+    hear_monitor(from, report.clock, sites_missed(report, std::identity()));
     heard = std::max({heard, report.covers, report.known});
   }
   void on(const Peer& /*from*/, const msg::Page& page) {
@@ -107,11 +115,15 @@ struct StartupForwarder::Speaker {
   void on(const Letter& letter, const msg::Present& present) {
     if (!letter.relayed) places.on_present(*letter.from, present);
   }
-  void on(const Peer& /*from*/, const msg::Outdated& outdated) {
-    outdated_up_to = std::max(outdated_up_to, outdated.sequence);
+  void on(const Peer& from, const msg::Outdated& outdated) {
+    skips_to = std::max(skips_to, node.transport.sequence_after(from, outdated));
   }
   void on(const KernelEcho& echo) { stuck.on_kernel_echo(echo); }
 
+  void hear_monitor(const Peer& monitor, Ballot clock, size_t missed) {
+    news |= passer.hear(monitor, clock, missed);
+    if (monitor.info.site == node.self.site) vacancy.note(false, node.now());
+  }
   size_t sites_missed(const auto& word, auto contact_of) {
     node.peers.hear_of(word.roll, word.sites.size());
     return node.settings.count_sites([&](SiteId site) {
@@ -216,10 +228,11 @@ struct StartupForwarder::Speaker {
   ReplyRelay replies{node};
   StuckClients stuck{node, routes};
   MeetingPlaces places{node};
+  ReprieveGrounds vacancy;  // Its site has no monitor.
   Joiner joiner{node, std::bind_front(&MeetingPlaces::of, &places)};
   std::vector<Waiting> joined;  // They have no way yet.
   bool may_reset = false;       // Not beside a cut link, which registered forwarders would go round.
-  uint64_t outdated_up_to = 0;
+  uint64_t skips_to = 0;
   Revision heard = Revision::kNone;
   std::set<NodeId> earlier_ids;  // The process has sent under them.
   bool news = false;             // Waiting packets may have a way now.
@@ -267,9 +280,8 @@ uint64_t StartupForwarder::unused_sequence() const {
 
 // The wall clock has stepped back since an earlier start.
 void StartupForwarder::skip_used_numbers() {
-  const uint64_t used = std::exchange(speaker_->outdated_up_to, 0);
-  if (!speaker_->node.transport.is_outdated_by(used)) return;
-  const uint64_t next = used + numbers_of_a_millisecond();
+  const uint64_t next = std::exchange(speaker_->skips_to, 0);
+  if (next == 0) return;
   numbers_skipped_ += next - std::min(next, unused_sequence());
   speaker_->node.transport.number_from(unused_sequence());
   speaker_->routes.ask_agents_again();

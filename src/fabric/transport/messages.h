@@ -25,8 +25,9 @@ struct Relayed {  // Their last hop.
   Bytes messages;
 };
 
-struct Outdated {  // To a startup forwarder: an earlier process has used your id's numbers up to here.
-  uint64_t sequence;
+struct Outdated {  // To a startup forwarder: your id's numbers on this channel have been used up to here.
+  uint64_t next;
+  Channel channel;
 };
 
 // Checking paths: see fabric/transport/path_watch.h. Each of these is alone in its datagram.

@@ -380,11 +380,21 @@ bool Transport::is_fresh(Peer& from, const Header& header) {
   Peer::Link& link = from.links[static_cast<size_t>(header.channel)];
   if (link.mark == nullptr && find_mark_) link.mark = find_mark_(header.from, header.channel);
   if (!link.received) link.received = std::make_unique<ReplayWindow>(link.mark != nullptr ? *link.mark : 0);
-  if (header.sequence >= kFirstStartupSequence && link.received->is_too_old(header.sequence))
-    send(from, msg::Outdated{link.received->last()});
-  if (!link.received->accept(header.sequence)) return false;
+  if (!link.received->accept(header.sequence)) {
+    if (header.sequence >= kFirstStartupSequence)
+      send(from, msg::Outdated{link.received->next(), header.channel});
+    return false;
+  }
   if (link.mark != nullptr) *link.mark = std::max(*link.mark, header.sequence + 1);
   return true;
+}
+
+uint64_t Transport::sequence_after(const Peer& from, const msg::Outdated& outdated) const {
+  const auto channel = static_cast<size_t>(outdated.channel);
+  if (first_sequence_ < kFirstStartupSequence || channel >= kChannels ||
+      outdated.next <= first_sequence_ + from.links[channel].sent)
+    return 0;
+  return outdated.next + (uint64_t{1} << kSequenceBitsPerMs);
 }
 
 uint64_t Transport::sequence_at(Duration wall_clock) {

@@ -102,7 +102,8 @@ class Transport {
   // time. A node that has seen later ones tells it so.
   static uint64_t sequence_at(Duration wall_clock);
   void number_from(uint64_t sequence) { first_sequence_ = sequence; }
-  bool is_outdated_by(uint64_t sequence) const { return sequence > first_sequence_; }
+  // Where to go on, or 0 if the word may have been drawn by a copy of one of its own datagrams.
+  uint64_t sequence_after(const Peer& from, const msg::Outdated& outdated) const;
   void speak_as_startup_forwarder() { is_startup_forwarder_ = true; }
   bool has_sent() const { return has_sent_; }
 
@@ -133,7 +134,9 @@ class Transport {
   friend class PathWatch;
 
   template <typename Message>
-  static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
+  static constexpr bool kCarriesPacket = requires(Message message) {
+    Bytes{message.packet};
+  };
 
   // Inside a site nothing holds flow-table messages up, so they need no datagrams of their own. But nothing
   // that a startup forwarder tells a forwarder may pass for a sign of life from the process whose id it has.

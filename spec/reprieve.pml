@@ -1,0 +1,64 @@
+/* Rule 10: reprieves (src/fabric/cluster/reprieve.h). fence.pml assumes that a steward hears of each touch before
+ * its wait is over. This checks that for a lease that is made of reprieves: none is earned unless the steward's wait
+ * has been broken since the lease's start.
+ *
+ * One host, one steward and REPRIEVE sites. With each tick, each site may gain or lose its monitors, and begin or
+ * cease to hear the host. The steward sees any of the sites that have monitors. A startup forwarder keeps nothing, so
+ * the state of its disk plays no part. Answers may be lost, and their ages count up. */
+
+#define ONE_FEWER 1
+#define NO_STREAK 2
+#define OLD_ANSWERS 3
+#define REMOVED_FORWARDER 4
+#define WAITS_ALONE 5
+#ifndef MUTANT
+#define MUTANT 0
+#endif
+
+#define SITES REPRIEVE
+#define MAJORITY (SITES / 2 + 1)
+#define WINDOW 2 /* An answer counts while it is younger than this. */
+#define HOLD (MUTANT == NO_STREAK -> 1 : WINDOW)
+
+/* A site with no monitor is `dark`, or has a startup forwarder and a host that says that it has no monitor. */
+mtype = { dark, vacant, misses_host, hears_host };
+mtype state[SITES] = dark;
+byte held[SITES];         /* For so many ticks its forwarder has had grounds. */
+byte age[SITES] = WINDOW; /* Of the site's newest reprieve. */
+byte waited = WINDOW;     /* The steward's wait has gone on for so many ticks. */
+
+/* A forwarder that has been removed hears no monitor, though its site has some. */
+#define has_grounds(s) (state[s] == vacant || state[s] == hears_host || (state[s] == misses_host && MUTANT == REMOVED_FORWARDER))
+
+active proctype world() {
+  byte s, seen, granted;
+  bool hears;
+end:
+  do
+  :: atomic {
+       for (s : 0 .. SITES - 1) {
+         if :: state[s] = dark :: state[s] = vacant :: state[s] = misses_host :: state[s] = hears_host fi;
+         if
+         :: state[s] == misses_host || state[s] == hears_host -> seen++; hears = hears || state[s] == hears_host
+         :: true
+         fi
+       }
+       if
+       :: hears || (seen < MAJORITY && MUTANT != WAITS_ALONE) -> waited = 0
+       :: else -> waited = (waited < WINDOW -> waited + 1 : WINDOW)
+       fi;
+
+       for (s : 0 .. SITES - 1) {
+         held[s] = (has_grounds(s) -> (held[s] < HOLD -> held[s] + 1 : HOLD) : 0);
+         if
+         :: held[s] == HOLD -> age[s] = 0
+         :: age[s] = (age[s] < WINDOW && MUTANT != OLD_ANSWERS -> age[s] + 1 : age[s])
+         fi;
+         granted = granted + (age[s] < WINDOW);
+         state[s] = dark
+       }
+       assert(granted < MAJORITY - (MUTANT == ONE_FEWER) || waited < WINDOW);
+       s = 0; seen = 0; granted = 0; hears = false
+     }
+  od
+}
