@@ -115,6 +115,19 @@ TEST(NoEtcd, NorAreThoseThatWouldOverfillTheForwardersTable) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+TEST(NoEtcd, NorAreThoseWhoseRoutesADeadSiblingWouldHaveFetched) {
+  Steered stage(punctual_plan({1, 2, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.stay_at(1, {});
+  stage.players.connect_newcomers(24, 1s);
+  stage.run_for(3s);
+  stage.world.etcd.stop();
+  for (Process& forwarder : stage.fleet.forwarders) forwarder.power_off();
+  for (const SiteId site : {0, 1, 2}) stage.forwarder(site, 0).power_on();
+  stage.run_for(20s);
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(unanswered(stage), 0);
+}
+
 TEST(NoEtcd, NorAreThoseBehindACutLink) {
   ServedWithoutEtcd stage;
   Network& network = stage.world.network;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMostStuckClients = 262'144;
 constexpr uint32_t kFewestResends = 2;  // One may be the network's late copy.
+constexpr uint32_t kSearches = 30;      // For 3 s at least.
 constexpr Duration kLongestBackOff = 120s;
 
 // One may have a byte that was acknowledged long ago.
@@ -26,8 +27,13 @@ bool StuckClients::resets(const Packet& packet, const Key& key, Time received) {
   const bool may_be_stalled = host == nullptr || host->stall.goes_on(host->asked_at, node_.clocks);
   // An answer that left at the last moment is here by then.
   const Duration patience = (may_be_stalled ? kStalledIsDeadAfter : kDeadAfter) + 2 * kLongestTrip;
-  if (note_resend(packet, received) < patience || node_.clocks.since_pause() < kTimeToBeHeard) return false;
-  if (host != nullptr && node_.clocks.awake() - host->asked_at < patience) return false;
+  const Duration stuck_for = note_resend(packet, received);
+  if (stuck_for == Duration{}) return false;
+  Resends& resends = clients_.at(packet.flow);
+  if (host == nullptr && !std::exchange(resends.is_sought, true)) sought_.push_back(packet.flow);
+  if (stuck_for < patience || node_.clocks.since_pause() < kTimeToBeHeard) return false;
+  if (host != nullptr ? node_.clocks.awake() - host->asked_at < patience : resends.searches < kSearches)
+    return false;
   node_.counters.add(Counter::kDropNoRoute);
   node_.notifier.reset(packet.flow, packet.ack, host != nullptr ? Proof::kCut : Proof::kGone, id);
   return true;
@@ -69,6 +75,20 @@ Duration StuckClients::note_resend(const Packet& packet, Time received) {
   return ++resends.count >= kFewestResends ? received - resends.first_at : Duration{};
 }
 
+void StuckClients::search() {
+  for (size_t left = sought_.size(); left > 0 && allowance_.open(node_.now()); --left) {
+    const Flow flow = sought_.front();
+    sought_.pop_front();
+    const auto client = clients_.find(flow);
+    if (client == clients_.end() || !client->second.is_sought) continue;
+    for (const SiteMembers& site : node_.peers.membership()->sites) {
+      for (const HostRecord& host : *site.hosts) routes_.ask_host(flow, host.node.id);
+      allowance_.spend(node_.now(), site.hosts->size());
+    }
+    if (++client->second.searches < kSearches) sought_.push_back(flow);
+  }
+}
+
 void StuckClients::on_kernel_echo(const KernelEcho& echo) {
   const auto host = hosts_.find(echo.host);
   if (host != hosts_.end()) host->second.stall.on_answer(echo, node_.clocks);
@@ -81,6 +101,7 @@ void StuckClients::tick() {
     });
   }
   if (!questions_.due(node_.now())) return;
+  search();
   std::erase_if(hosts_, [&](const auto& one) { return has_answered(one.first, one.second.asked_at); });
   for (auto& [id, host] : hosts_) {
     routes_.ask_host(host.flow, id);
@@ -91,6 +112,7 @@ void StuckClients::tick() {
 void StuckClients::forget_all() {
   hosts_.clear();
   clients_.clear();
+  sought_.clear();
 }
 
 }  // namespace ff

@@ -1,5 +1,7 @@
 // While no forwarder is registered, no host is declared dead. A host that a startup forwarder does not hear
 // may still be serving its clients, so a TCP client is reset only once its own resends show that it is not.
+// A route may be missing only because its list was lost, or its fetcher is dead, so every host is asked
+// first.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -33,6 +35,8 @@ class StuckClients {
     uint32_t count = 0;
     Time first_at{};
     Time last_at{};
+    bool is_sought = false;
+    uint32_t searches = 0;
   };
 
   bool has_answered(NodeId host, Time since) const;
@@ -40,11 +44,14 @@ class StuckClients {
   const SilentHost* watch(NodeId host, const Flow& flow);
   // For how long the client has sent these very bytes.
   Duration note_resend(const Packet& packet, Time received);
+  void search();
 
   Node& node_;
   FetchedRoutes& routes_;
   std::map<NodeId, SilentHost> hosts_;
   absl::flat_hash_map<Flow, Resends> clients_;
+  std::deque<Flow> sought_;
+  TokenBucket allowance_{50'000, 10'000};  // Of questions for those.
   Periodic questions_{2 * kBeat};
   Periodic sweeps_{kMargin};
 };
