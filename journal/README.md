@@ -181,6 +181,8 @@ Entries from before 0.5.0 use these names:
 - [Two faults at once](two-faults.md) (0.1.0)
 - [Two of six sites are cut off together](two-sites-cut-off.md) (0.5.0)
 - [Trying to keep a lone site's hosts running](fence-without-a-clock.md) (0.5.1)
+- [Keeping hosts running while forwarders wait for etcd](reprieves.md) (0.6.0)
+- [A forwarder resumes without etcd](resumption.md) (0.6.0)
 - [Letting the gate reset in a split: built, and not kept](the-gate-decides.md) (0.5.1)
 - [One replaced home knew, and did not tell the others](past-quorum-passes-on.md) (0.5.1)
 - [Tries at the refusals and late answers of one fault](tries-at-one-fault-misses.md) (0.5.1)

@@ -308,6 +308,17 @@ inline withdraw() {
   fi
 }
 
+/* Rule 14. The ledger has the votes of a home that had caught up, and the bookmark its epoch and its deposit. The
+   rest is lost. Its grants are still on their way, so a catch-up in the same configuration cannot replace the ledger. */
+inline resume() {
+  stop_copying();
+  ME.whole = 0;
+  if :: BROKEN(RESUMES_BY_CATCHING_UP) -> ME.life = NEW :: else fi;
+  if :: ME.life == NEW -> ME.vote[0] = NO_VOTE; ME.vote[1] = NO_VOTE; ME.seen = 0 :: else fi;
+  if :: BROKEN(RESUMES_AT_OLDER_EPOCH) && ME.seat == 0 -> ME.epoch = 0 :: else fi;
+  if :: BROKEN(RESUMES_WITHOUT_DEPOSIT) -> ME.deposited = 0 :: else fi
+}
+
 active [HOMES] proctype homes() provided (IN_PLAY) {
 end:
   do
@@ -343,6 +354,7 @@ end:
               MY_COPY.sole = 1; settle() }
 #endif
   :: d_step { SEATED(P) && ME.epoch < newest -> adopt_next(); settle() }
+  :: d_step { RESUME && SEATED(P) -> resume(); settle() }
   :: START_COPYING(0) :: START_COPYING(1)
   :: GIVE_VOTES(0) :: GIVE_VOTES(1) :: GIVE_SOLE_COPY(0) :: GIVE_SOLE_COPY(1)
   :: LIST(0) :: LIST(1) :: SKIP(0) :: SKIP(1)

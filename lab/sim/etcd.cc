@@ -248,7 +248,9 @@ void Etcd::commit(Membership next) {
 
 void Etcd::publish(SiteId site_id) {
   Site& site = sites_[site_id];
-  if (site.sent == latest_->revision || !reachable(site_id)) return;
+  if (!reachable(site_id)) return;
+  site.reached_at = timeline_.now();
+  if (site.sent == latest_->revision) return;
   site.sent = latest_->revision;
   timeline_.after(site.lag, [this, &site, snapshot = latest_] {
     if (snapshot->revision <= site.view->revision) return;

@@ -25,6 +25,10 @@ class Etcd {
   SiteSet voters_at(Time at, ShardId shard) const;
   bool reachable(SiteId site) const;
   bool admits(SiteId site) const { return reachable(site) && latest_->site_record.admits(site); }
+  // A member has yet to miss its leader, and would take a write that it cannot finish.
+  bool seems_to_work(SiteId site) const {
+    return readable() && timeline_.now() < sites_[site].reached_at + 1s;
+  }
   bool readable() const { return outages_ == 0; }
 
   // Each takes the place of the earlier registration with that number or name. The caller checks that etcd
@@ -63,6 +67,7 @@ class Etcd {
     Snapshot view;
     Revision sent = Revision::kNone;
     Duration lag{};
+    Time reached_at{};
     std::deque<Watcher> watchers;
   };
 

@@ -250,7 +250,9 @@ void Faults::restart_without_etcd(Duration duration) {
   for (ForwarderProcess& forwarder : fleet_.forwarders) {
     for (int left = random.chance(share) ? random.one_of({1, 1, 2}) : 0; left > 0; --left) {
       const Duration down = std::min(random.any_scale(10ms, 3s), duration / 4);
+      const bool is_restored = random.chance(0.15);
       world_.timeline.after(random.up_to(spread), [=, this, &forwarder, reboots = random.chance(lost_disks)] {
+        if (is_restored) forwarder.restore_older_copy();
         hold(reboots ? "reboots" : "crashes", {&forwarder}, reboots ? &Process::power_off : &Process::crash,
              &Process::restart, down);
       });

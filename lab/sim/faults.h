@@ -48,7 +48,8 @@ class Faults {
   void hold_back_tunnels(Duration duration);
 
   void stop_etcd(Duration duration);
-  // etcd stops, and then the forwarders of most sites restart. Some lose their ledgers.
+  // etcd stops, and then the forwarders of most sites restart. Some lose their ledgers, or find
+  // an older copy of the membership.
   void restart_without_etcd(Duration duration);
   void lag_membership(Duration duration);
   // Some processes get no snapshots, while their neighbours do.

@@ -1,8 +1,14 @@
 #include "lab/sim/forwarder_process.h"
 
+#include "fabric/recovery/resumption.h"
 #include "wire/archive.h"
 
 namespace ff::lab::sim {
+namespace {
+
+constexpr Duration kSavingTakes = 100ms;
+
+}  // namespace
 
 ForwarderProcess::ForwarderProcess(World& world, SiteId site, uint16_t number)
     : Process(world, site, fmt::format("s{}/f{}", site, number)), number_(number) {}
@@ -38,13 +44,17 @@ void ForwarderProcess::take_care() {
     startup_ = std::make_unique<StartupForwarder>(
         new_settings(), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
     has_early_membership_ = false;
+    may_resume_ = !world_.etcd.seems_to_work(node_.site);  // Or its registration may yet be written.
   }
   if (world_.etcd.readable() && !std::exchange(has_early_membership_, true))
     startup_->on_membership(world_.etcd.view(node_.site), local_now());
 }
 
 void ForwarderProcess::boot() {
-  if (!world_.etcd.reachable(node_.site)) return take_care();
+  if (!world_.etcd.reachable(node_.site)) {
+    take_care();
+    return resume_if_due();
+  }
   if (node_.id == NodeId::kNone) {
     if (!world_.etcd.admits(node_.site)) return startup_.reset();
     if (!ledger_ && world_.plan.ledgers)
@@ -53,21 +63,44 @@ void ForwarderProcess::boot() {
   }
   const Snapshot& view = world_.etcd.view(node_.site);
   if (view->revision < registered_at(node_.id)) return take_care();
-  has_had_id_ = true;
-  world_.timeline.trace("{} starts as #{}", name(), fmt::underlying(node_.id));
-  ForwarderPorts& ports = *this;
-  forwarder_ = std::make_unique<Forwarder>(new_settings(), node_, view, ports, local_now());
-  if (startup_) std::exchange(startup_, nullptr)->hand_over(*forwarder_, local_now());
-  forwarder_->set_draining(drains_ > 0);
+  start_forwarder(view, nullptr);
   take_membership(view);
+}
+
+void ForwarderProcess::resume_if_due() {
+  if (node_.id != NodeId::kNone || !world_.plan.saves_etcd || !saved_ ||
+      !startup_->may_resume_from(*saved_) || !std::exchange(may_resume_, false))
+    return;
+  const std::optional<Resumption> resumption = Resumption::read(settings(), node_, *saved_, ledger_.get());
+  if (!resumption) return;
+  node_.id = resumption->id;
+  start_forwarder(saved_, &*resumption);
+}
+
+void ForwarderProcess::start_forwarder(const Snapshot& membership, const Resumption* resumption) {
+  has_had_id_ = true;
+  world_.timeline.trace("{} {} as #{}", name(), resumption != nullptr ? "resumes" : "starts",
+                        fmt::underlying(node_.id));
+  ForwarderPorts& ports = *this;
+  forwarder_ = std::make_unique<Forwarder>(new_settings(), node_, membership, ports, local_now(),
+                                           Origin{.resumption = resumption});
+  if (startup_) std::exchange(startup_, nullptr)->hand_over(*forwarder_, local_now(), resumption != nullptr);
+  forwarder_->set_draining(drains_ > 0);
+}
+
+void ForwarderProcess::on_membership(const Snapshot& snapshot) {
+  forwarder_->on_membership(snapshot, local_now());
+  world_.timeline.after(kSavingTakes, [this, snapshot, halts = halts_] {
+    if (halts == halts_ && snapshot != saved_) saved_before_ = std::exchange(saved_, snapshot);
+  });
 }
 
 void ForwarderProcess::hand_over(int slow_slices, Duration slice_takes) {
   feed([=, this] {
     if (successor_) return;
     ForwarderPorts& ports = *this;
-    successor_ =
-        std::make_unique<Forwarder>(new_settings(), node_, world_.etcd.view(node_.site), ports, local_now());
+    successor_ = std::make_unique<Forwarder>(new_settings(), node_, world_.etcd.view(node_.site), ports,
+                                             local_now(), Origin{.is_successor = true});
     go_on_handing_over(slow_slices, slice_takes);
   });
 }
@@ -82,8 +115,8 @@ bool ForwarderProcess::carry_slice(Revision known) {
 void ForwarderProcess::go_on_handing_over(int slow_slices, Duration slice_takes) {
   if (slow_slices > 0) {
     carry_slice(Revision::kNone);  // For a successor that is behind in etcd, none is the last.
-    const auto next_slice = [=, this, id = node_.id] {
-      if (node_.id != id) return;
+    const auto next_slice = [=, this, halts = halts_] {
+      if (halts_ != halts) return;
       for (const Buffer& datagram : std::exchange(unread_, {}))
         forwarder_->on_datagram(datagram, local_now());
       go_on_handing_over(slow_slices - 1, slice_takes);
@@ -98,6 +131,7 @@ void ForwarderProcess::go_on_handing_over(int slow_slices, Duration slice_takes)
 }
 
 void ForwarderProcess::halt() {
+  ++halts_;
   startup_.reset();
   forwarder_.reset();
   successor_.reset();

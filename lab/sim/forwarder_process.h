@@ -24,6 +24,8 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
     stall_watch();
     has_etcd_ = false;
   }
+  // Its saved membership is put back to the one before.
+  void restore_older_copy() { saved_ = saved_before_; }
   void drain() { set_drains(drains_ + 1); }
   void undrain() { set_drains(drains_ - 1); }
 
@@ -39,7 +41,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void halt() override;
   void lose_power() override { ledger_.reset(); }
   void on_datagram(Bytes datagram) override;
-  void on_membership(const Snapshot& snapshot) override { forwarder_->on_membership(snapshot, local_now()); }
+  void on_membership(const Snapshot& snapshot) override;
   Time tick() override;
   Counters present_counters() const override { return forwarder_->status().counters; }
 
@@ -52,6 +54,8 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   }
 
   void take_care();
+  void resume_if_due();
+  void start_forwarder(const Snapshot& membership, const Resumption* resumption);
   bool carry_slice(Revision known);
   void go_on_handing_over(int slow_slices, Duration slice_takes);
   void set_drains(int drains);
@@ -63,6 +67,10 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   std::unique_ptr<PlainLedgerMemory> ledger_;
   std::unique_ptr<StartupForwarder> startup_;
   bool has_early_membership_ = false;
+  Snapshot saved_;  // It outlasts even a reboot, as on a disk.
+  Snapshot saved_before_;
+  uint64_t halts_ = 0;
+  bool may_resume_ = false;
   std::unique_ptr<Forwarder> forwarder_;
   std::unique_ptr<Forwarder> successor_;
   std::vector<Buffer> unread_;  // While a slice is being saved.

@@ -15,12 +15,14 @@ class PlainLedgerMemory final : public LedgerMemory {
 
   uint64_t id() const override { return id_; }
   uint8_t* start() const override { return bytes_.get(); }
+  uint8_t* bookmark() const override { return bookmark_.get(); }
   bool reserve(size_t bytes) override { return bytes_ != nullptr && bytes <= size_; }
 
  private:
   uint64_t id_;
   size_t size_;
   std::unique_ptr<uint8_t, decltype(&std::free)> bytes_;  // A page costs nothing until it is touched.
+  decltype(bytes_) bookmark_{static_cast<uint8_t*>(std::calloc(kBookmarkBytes, 1)), &std::free};
 };
 
 }  // namespace ff::lab::sim

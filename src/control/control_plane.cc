@@ -359,6 +359,12 @@ std::shared_ptr<const Membership> ControlPlane::take_early_membership() {
   return parts_->registry.take_early_membership();
 }
 
+std::shared_ptr<const Membership> ControlPlane::saved_membership() const {
+  return parts_->registry.saved_membership();
+}
+
+bool ControlPlane::resume(NodeId id) { return parts_->registry.resume(id); }
+
 std::vector<ClusterKey> ControlPlane::latest_keys() const {
   const std::lock_guard lock(parts_->mutex);
   return parts_->published->config->settings.keys.cluster;

@@ -55,6 +55,9 @@ class ControlPlane {
   bool is_too_early() const;
   // For a forwarder whose registration is slow: what some member of etcd last knew, once. Otherwise null.
   std::shared_ptr<const Membership> take_early_membership();
+  // As in Registry. After the second, joined() has the forwarder's last id.
+  std::shared_ptr<const Membership> saved_membership() const;
+  bool resume(NodeId id);
   // As of the last reload, for a node that cannot call update() yet.
   std::vector<ClusterKey> latest_keys() const;
 

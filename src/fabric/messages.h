@@ -32,7 +32,7 @@ using All =
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
                               GetRoster, Enrolled, Pass, LastClaim, Reprieve>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
-using OnlyForStartup = mp_list<Roster, Outdated>;
+using OnlyForStartup = mp_list<Roster>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
 using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;
 using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyForStartup, ForTheTransport>;

@@ -16,6 +16,7 @@ struct Node {
       : settings(std::move(given)),
         self(info),
         ports(outside),
+        first_id((uint64_t{life} << 40) + 1),
         hasher(settings.keys.hash_seed, settings.shards),
         clocks(start),
         peers(settings, self, clocks),
@@ -70,6 +71,7 @@ struct Node {
   Settings settings;  // Only `services` and `peers` change it.
   const NodeInfo self;
   Ports& ports;
+  const uint64_t first_id;  // Of its requests, so that no answer to an earlier process matches one.
   const Hasher hasher;
   Clocks clocks;
   LiveServices services{settings, clocks};

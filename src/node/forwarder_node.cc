@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fabric/offload/lent_routes.h"
+#include "fabric/recovery/resumption.h"
 #include "fabric/startup/startup_forwarder.h"
 #include "io/clock.h"
 #include "node/export_watch.h"
@@ -23,14 +24,14 @@ constexpr size_t kPacketsPerCall = 256;
 class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
  public:
   ForwarderNode(const ControlPlane::Joined& joined, ControlPlane& control, PacketLoop& loop, Link& link,
-                Announcer& announcer, LedgerMemory* ledger)
+                Announcer& announcer, LedgerMemory* ledger, Origin origin)
       : control_(control),
         loop_(loop),
         link_(link),
         announcer_(announcer),
         ledger_(ledger),
         id_(joined.self.id),
-        forwarder_(control.config().settings, joined.self, joined.membership, *this, clock_now()) {
+        forwarder_(control.config().settings, joined.self, joined.membership, *this, clock_now(), origin) {
     if (control.config().routing.kind == RoutingKind::kBird) exports_.emplace(control.config());
   }
 
@@ -170,11 +171,12 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
 
 class StartupNode final : public PacketLoop::Interim, Ports {
  public:
-  StartupNode(ControlPlane& control, PacketLoop& loop, Link& link, Announcer& announcer)
+  StartupNode(ControlPlane& control, PacketLoop& loop, Link& link, Announcer& announcer, LedgerMemory* ledger)
       : control_(control),
         loop_(loop),
         link_(link),
         announcer_(announcer),
+        ledger_(ledger),
         startup_(control.config().settings, control.config().node, *this, wall_clock(), clock_now()) {}
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now) override {
@@ -192,12 +194,25 @@ class StartupNode final : public PacketLoop::Interim, Ports {
     if (auto early = control_.take_early_membership()) startup_.on_membership(std::move(early), now);
     const Time next = startup_.tick(now);
     announcer_.announce(control_.is_too_early() ? Announcement::kWithdrawn : startup_.announcement(), now);
+    resume_if_due();
     return next;
   }
 
-  void hand_over(Forwarder& forwarder) { startup_.hand_over(forwarder, clock_now()); }
+  // Null unless the forwarder resumes.
+  const Resumption* resumption() const { return resumption_ ? &*resumption_ : nullptr; }
+  void hand_over(Forwarder& forwarder) {
+    startup_.hand_over(forwarder, clock_now(), resumption_.has_value());
+  }
 
  private:
+  void resume_if_due() {
+    const std::shared_ptr<const Membership> saved = control_.saved_membership();
+    if (!saved || !startup_.may_resume_from(*saved) || std::exchange(has_tried_to_resume_, true)) return;
+    resumption_ = Resumption::read(control_.config().settings, control_.config().node, *saved, ledger_);
+    if (resumption_ && !control_.resume(resumption_->id)) resumption_.reset();
+    if (resumption_) spdlog::warn("etcd has not answered, so this forwarder resumes with what it last knew");
+  }
+
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
   void send_datagram(const Endpoint& to, Bytes datagram) override { loop_.send_datagram(to, datagram); }
   void send_to_player(const IpAddress& player, Bytes packet) override {
@@ -208,8 +223,11 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   PacketLoop& loop_;
   Link& link_;
   Announcer& announcer_;
+  LedgerMemory* ledger_;
   std::vector<Bytes> packets_;
   StartupForwarder startup_;
+  bool has_tried_to_resume_ = false;
+  std::optional<Resumption> resumption_;
 };
 
 std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance, ForwarderPrograms& programs) {
@@ -232,19 +250,23 @@ ForwarderWorker::ForwarderWorker(Config config, Inheritance& inheritance, Forwar
 void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> predecessor) {
   ControlPlane control(config_, predecessor ? std::optional(predecessor->id()) : std::nullopt, loop_.waker());
   // A predecessor still has the link and the route.
-  auto startup = predecessor ? nullptr : std::make_unique<StartupNode>(control, loop_, *link_, announcer);
+  auto startup =
+      predecessor ? nullptr : std::make_unique<StartupNode>(control, loop_, *link_, announcer, ledger_.get());
   const std::optional<ControlPlane::Joined> joined = loop_.join(control, predecessor, startup.get());
   if (!joined) return;
   spdlog::info("forwarder {} of {} runs as node {}", config_.forwarder_number,
                config_.sites[config_.node.site], static_cast<uint32_t>(joined->self.id));
-  ForwarderNode node(*joined, control, loop_, *link_, announcer, ledger_.get());
+  ForwarderNode node(*joined, control, loop_, *link_, announcer, ledger_.get(),
+                     {predecessor.has_value(), startup ? startup->resumption() : nullptr});
   if (predecessor) {
     node.take_over(*std::exchange(predecessor, std::nullopt));
     control.reload();  // The predecessor may have been told to, after this process had read the file.
   }
   if (startup) std::exchange(startup, nullptr)->hand_over(node.forwarder());
   if (loop_.run(node, control, &announcer) == PacketLoop::End::kHandedOver) return;
-  if (!control.retire(kRetirePatience)) spdlog::warn("etcd did not hear that this forwarder has stopped");
+  if (!control.retire(kRetirePatience))
+    return spdlog::warn("etcd did not hear that this forwarder has stopped");
+  if (ledger_) ledger_->drop_bookmark();
 }
 
 void run_forwarder(const Config& config, Start start) {

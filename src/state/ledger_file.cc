@@ -22,8 +22,10 @@
 namespace ff {
 namespace {
 
-constexpr std::string_view kFormat = "5 4";  // The layouts of a Ledger and of its records.
-constexpr std::array<std::pair<int, std::string_view>, 3> kOlderFormats{{{2, "2 3"}, {3, "3 3"}, {4, "4 4"}}};
+constexpr std::string_view kFormat = "6 4";  // The layouts of the file and of its records.
+constexpr int kWithoutBookmark = 5;          // That is all that this format lacks.
+constexpr std::array<std::pair<int, std::string_view>, 4> kOlderFormats{
+    {{2, "2 3"}, {3, "3 3"}, {4, "4 4"}, {kWithoutBookmark, "5 4"}}};
 constexpr std::string_view kMovedLedgers = "/dev/shm/flowfabric-ledger-";
 constexpr size_t kLedgerStepBytes = size_t{1} << 18;
 constexpr size_t kMostBytes = size_t{1} << 33;
@@ -39,6 +41,8 @@ struct Head {
   Time written_at;
   LedgerStamp stamp;
 };
+
+constexpr size_t kLedgerAt = sizeof(Head) + LedgerMemory::kBookmarkBytes;
 
 size_t whole_steps(size_t bytes) {
   return (bytes + kLedgerStepBytes - 1) / kLedgerStepBytes * kLedgerStepBytes;
@@ -142,7 +146,7 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
   const bool is_trusted = head.id != 0 && !may_be_old;
   bool is_whole = size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes;
   if (const size_t found = size_; is_trusted && is_whole && !is_successor && head.stamp == wanted.stamp)
-    is_whole = Ledger(this, config.settings.shards).bytes() + sizeof(Head) <= found;
+    is_whole = Ledger(this, config.settings.shards).bytes() + kLedgerAt <= found;
   for (const auto& [format, name] : kOlderFormats) {
     if (!is_trusted || is_successor || head.stamp != stamp_of(name, config, file_)) continue;
     is_whole = is_whole && convert(format, config.settings.shards);
@@ -168,18 +172,31 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
 
 // The file has no stamp meanwhile, so a crash leaves it blank and not wrong.
 bool LedgerFile::convert(int format, uint32_t shards) {
-  const std::vector<uint8_t> older(start(), start() + size_ - sizeof(Head));
+  const std::vector<uint8_t> older(bookmark(), bookmark() + size_ - sizeof(Head));
   const LedgerStamp none{};
   checked(pwrite(file_.get(), &none, sizeof none, offsetof(Head, stamp)), "cannot write the ledger");
-  std::memset(start(), 0, kLedgerStepBytes - sizeof(Head));
+  std::memset(bookmark(), 0, kLedgerStepBytes - sizeof(Head));
+  if (format == kWithoutBookmark) {
+    if (!reserve(older.size())) return false;
+    std::ranges::copy(older, start());
+  }
   Ledger ledger(this, shards);
-  if (!convert_older_ledger(older, format, shards, ledger)) return false;
-  size_ = whole_steps(sizeof(Head) + ledger.bytes());
+  if (format == kWithoutBookmark ? ledger.bytes() > older.size()
+                                 : !convert_older_ledger(older, format, shards, ledger))
+    return false;
+  size_ = whole_steps(kLedgerAt + ledger.bytes());
   checked(ftruncate(file_.get(), static_cast<off_t>(size_)), "cannot shorten the ledger");
   return true;
 }
 
-uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + sizeof(Head); }
+uint8_t* LedgerFile::start() const { return mapping_.bytes().data() + kLedgerAt; }
+
+uint8_t* LedgerFile::bookmark() const { return mapping_.bytes().data() + sizeof(Head); }
+
+void LedgerFile::drop_bookmark() {
+  std::memset(bookmark(), 0, kBookmarkBytes);
+  on_written();
+}
 
 Time& LedgerFile::written_at() const { return reinterpret_cast<Head*>(mapping_.bytes().data())->written_at; }
 
@@ -207,7 +224,7 @@ void LedgerFile::on_damaged() {
 
 bool LedgerFile::reserve(size_t bytes) {
   if (!is_latest()) return false;
-  const size_t needed = sizeof(Head) + bytes;
+  const size_t needed = kLedgerAt + bytes;
   if (needed <= size_) return true;
   // A predecessor may have made it longer.
   size_ = std::clamp<off_t>(lseek(file_.get(), 0, SEEK_END), 0, kMostBytes);

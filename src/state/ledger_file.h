@@ -22,6 +22,9 @@ class LedgerFile final : public LedgerMemory {
 
   uint64_t id() const override { return id_; }
   uint8_t* start() const override;
+  uint8_t* bookmark() const override;
+  // The next process must register.
+  void drop_bookmark();
   bool reserve(size_t bytes) override;
   void on_written() override;
   void on_damaged() override;

@@ -28,7 +28,8 @@ template <typename Item, bool kOnePerFlow>
 class Pending {
  public:
   // `hasher` has made every key.
-  explicit Pending(const Hasher& hasher) : hasher_(hasher) {}
+  explicit Pending(const Hasher& hasher, uint64_t first_id = 1)
+      : hasher_(hasher), groups_(first_id / kGroupIds), next_id_(first_id) {}
 
   size_t size() const { return size_; }
 
@@ -178,7 +179,7 @@ class Pending {
   SerialRing<Group> groups_;  // From the oldest item's on. Items last for seconds.
   SerialIndex by_flow_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
-  uint64_t next_id_ = 1;
+  uint64_t next_id_;
   size_t size_ = 0;
 };
 

@@ -81,6 +81,31 @@ TEST_F(LedgerFileTest, OpensWholeInFormat2) {
   }
 }
 
+// Format 5 had the ledger where the bookmark now is.
+TEST_F(LedgerFileTest, OpensWholeInFormat5) {
+  constexpr std::streamoff kStampAt = 16;
+  constexpr std::streamoff kHeadBytes = 256;
+  const Flow flow{{IpAddress::v4(1), 2}, {IpAddress::v4(3), 4}, Protocol::kTcp};
+  const auto last = static_cast<ShardId>(kShards - 1);
+  {
+    const std::unique_ptr<LedgerFile> memory = open();
+    Ledger ledger(memory.get(), kShards);
+    ledger.rewrite(last, Revision{7}, [&](Ledger::Copy& copy) { copy.add(flow, {.host = NodeId{5}}); });
+    const std::string bytes(memory->start(), memory->start() + ledger.bytes());
+    std::ofstream out(file, std::ios::in | std::ios::binary);
+    out.seekp(kStampAt) << "5 4";
+    out.seekp(kHeadBytes) << bytes << std::string(LedgerMemory::kBookmarkBytes, '\0');
+  }
+  for (int start = 0; start < 2; ++start) {
+    const std::unique_ptr<LedgerFile> memory = open();
+    EXPECT_EQ(memory->id(), id);
+    const Ledger ledger(memory.get(), kShards);
+    EXPECT_EQ(ledger.tenure(last), Revision{7});
+    EXPECT_EQ(ledger.read(last).value().at(0).flow, flow);
+    EXPECT_EQ(*std::max_element(memory->bookmark(), memory->start()), 0);
+  }
+}
+
 TEST_F(LedgerFileTest, IsBlankIfItIsACopy) {
   fs::copy_file(file, folder / "copy");
   fs::rename(folder / "copy", file);

@@ -59,6 +59,7 @@ struct Clouded : Steered {
 struct CloudedWithoutEtcd : Clouded {
   static Plan plan(uint64_t seed, SiteSet exit_sites) {
     Plan plan = plan_for(exit_sites, 20ms, seed % 2 == 0);
+    plan.saves_etcd = false;
     return plan;
   }
 

@@ -48,6 +48,7 @@ TEST(LaterResets, ASilentClientOfARebootedHostIsResetThoughItsLinkLosesFiveMilli
 
 struct ServedWithoutEtcd : ServedAfar {
   explicit ServedWithoutEtcd(std::optional<Duration> write_gap = 1s) : ServedAfar(write_gap) {
+    world.plan.saves_etcd = false;
     world.etcd.stop();
     kill_every_forwarder(0ms);
     run_for(5s);
@@ -116,7 +117,7 @@ TEST(NoEtcd, NorAreThoseThatWouldOverfillTheForwardersTable) {
 }
 
 TEST(NoEtcd, NorAreThoseWhoseRoutesADeadSiblingWouldHaveFetched) {
-  Steered stage(punctual_plan({1, 2, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+  Routed stage(punctual_plan({1, 2, 1}, /*udp=*/0, 100ms, Kind::kMixed));
   stage.stay_at(1, {});
   stage.players.connect_newcomers(24, 1s);
   stage.run_for(3s);

@@ -71,6 +71,7 @@ TEST(AGrownFabric, KeepsItsPlayersThoughTheFirstSitesNodesRestartWithoutEtcd) {
       stage.expect_quiet_change_to(site + 1, site + 1);
     }
     stage.connect();
+    stage.world.plan.saves_etcd = false;
     stage.world.etcd.stop();
     std::vector<Process*> nodes{&stage.forwarder(0, 0), stage.hosts_of(0).front()};
     if (agent_is_first) std::ranges::reverse(nodes);

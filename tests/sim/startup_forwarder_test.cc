@@ -1,4 +1,4 @@
-// Forwarders restart while etcd can register none of them.
+// Forwarders restart while etcd can register none of them, and they cannot resume.
 #include <gtest/gtest.h>
 
 #include "lab/sim/plan.h"
@@ -15,6 +15,7 @@ class Unregistered : public testing::Test {
   static Plan plan() {
     Plan plan = plan_with(std::vector<size_t>(6, 2));
     plan.convergence = 700ms;
+    plan.saves_etcd = false;
     return plan;
   }
 
@@ -72,6 +73,7 @@ TEST_F(Unregistered, AllForwardByTheAgentsRoutesWhileNoMemberOfEtcdRuns) {
 TEST(NoEtcd, ADetourToAHostThatOnlyItsHeartbeatsHaveNamedUsesNoLocalAddress) {
   for (Duration silent_after = 100ms; silent_after <= 500ms; silent_after += 100ms) {
     Stage stage(plan_with({1, 1, 1}));
+    stage.world.plan.saves_etcd = false;
     stage.players.connect_newcomers(48, 50ms);
     stage.run_for(1s);
     stage.world.etcd.stop();
@@ -91,6 +93,7 @@ struct WithoutEtcd : Stage {
   static Plan plan() {
     Plan plan = plan_with({1, 1, 1});
     plan.traffic.udp = 1;
+    plan.saves_etcd = false;
     return plan;
   }
   std::vector<Client*> connect_after_killing_every_forwarder() {
@@ -179,6 +182,7 @@ TEST(NoEtcd, ANewUdpFlowWaitsBesideASilentHostUntilEtcdIsBack) {
 // The other sites reach the host, but a startup forwarder knows no way round.
 TEST(NoEtcd, AUdpFlowBehindACutLinkGetsNoErrorAndGoesOn) {
   Steered stage(punctual_plan({1, 1, 1}, /*udp=*/1, 100ms, Kind::kMixed));
+  stage.world.plan.saves_etcd = false;
   stage.place_in(0);
   stage.stay_at(2, {});
   stage.connect();
@@ -219,6 +223,7 @@ struct UdpStage : Stage {
     plan.traffic.retransmit = gap;
     plan.traffic.punctual = true;
     plan.traffic.longest_life = 1h;
+    plan.saves_etcd = false;
     return plan;
   }
 

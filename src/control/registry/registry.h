@@ -11,6 +11,7 @@
 #include "control/registry/identity_file.h"
 #include "control/registry/loss_marker.h"
 #include "control/registry/override_file.h"
+#include "control/registry/saved_copy.h"
 #include "control/services/node_services.h"
 #include "membership/site_set.h"
 
@@ -53,6 +54,11 @@ class Registry {
   View view() const;
   CopyReport copy(bool with_entries) const;
   std::shared_ptr<const Membership> take_early_membership();
+  // What a forwarder last knew, once its registration is slow. Otherwise null.
+  std::shared_ptr<const Membership> saved_membership() const;
+  // Rule 14: the forwarder goes on with that membership, under the `id` that it has there. False if a
+  // registration may have been written.
+  bool resume(NodeId id);
   // A kept registration is left as it is until then, since a handover may yet be called off.
   void begin_serving() {
     if (kept_) writes_.renew_registration();
@@ -96,11 +102,18 @@ class Registry {
   LossMarker marker();
   void disown();
   void read_early_membership(const std::stop_token& stop);
+  void load_saved_copy(const std::stop_token& stop);
+  void keep_copy_saved(const std::stop_token& stop);
+  void forget_saved_copy() const;
+  // False if the forwarder has resumed.
+  bool begin_registering();
+  void follow_from_saved_copy(Store& store);
   void watch_etcd(const std::stop_token& stop);
   void keep(Store& store);
   // True if it ends the node, which is so until the node has begun to serve.
   bool refuse(const std::string& reason);
   void publish(std::shared_ptr<const Membership> membership, const Mirror& mirror);
+  void show(std::shared_ptr<const Membership> membership, const Mirror& mirror, EtcdRevision rebuilt_at);
 
   const Config config_;  // With the services of its file.
   const std::string key_;
@@ -120,6 +133,11 @@ class Registry {
   std::atomic<Clock::time_point> new_at_;
   std::atomic<Revision> heard_ = Revision::kNone;
 
+  // It is held while the forwarder chooses between the two, and is taken before the other mutex.
+  std::mutex entry_mutex_;
+  enum class Entry : uint8_t { kUndecided, kRegisters, kResumes };
+  std::atomic<Entry> entry_ = Entry::kUndecided;
+
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   View view_;
@@ -127,6 +145,7 @@ class Registry {
   std::string alarm_;
   std::string key_difference_;
   std::shared_ptr<const Membership> early_membership_;
+  std::shared_ptr<const SavedCopy> saved_;  // Until etcd has been read.
 
   std::jthread keeper_;
 };

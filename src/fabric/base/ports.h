@@ -32,6 +32,9 @@ class LedgerMemory {
   // It is in the forwarder's registration. No other memory has had it, and it is never 0.
   virtual uint64_t id() const = 0;
   virtual uint8_t* start() const = 0;
+  // So many more bytes, of the same kind, for fabric/tables/bookmark.h. Null if there are none.
+  static constexpr size_t kBookmarkBytes = 96 << 10;
+  virtual uint8_t* bookmark() const { return nullptr; }
   // So many bytes may be touched only once this has said yes.
   virtual bool reserve(size_t bytes) = 0;
   // Follows each change, before any message tells of it. No copy from before may be used again.

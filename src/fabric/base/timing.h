@@ -128,6 +128,8 @@ constexpr Duration kHomesLagAfter = kRefuseFlowAfter / 2;  // Beyond their usual
 constexpr Duration kClientRetriesWithin = kClientRetriesAfter + 4 * kBeat;
 constexpr Duration kLastRoundAfter = kClientRetriesWithin;
 constexpr Duration kLongestBar = kClientRetriesAfter;
+// A forwarder that has not registered by then resumes, if it can. Its last process's bars have ended.
+constexpr Duration kResumeAfter = kLongestBar;
 constexpr Duration kStartupBarLasts = 2 * kLongestTrip + kBeat;  // A startup forwarder has measured no link.
 static_assert(kStartupBarLasts <= kLongestBar);
 static_assert(kLastRoundAfter + 4 * kLongestTrip < kAnswerDue);

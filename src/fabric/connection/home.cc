@@ -15,6 +15,7 @@ Home::Home(Node& node, LedgerMemory* ledger)
     : node_(node),
       seats_(node, [this](ShardId shard, Seat before) { on_seats_changed(shard, before); }),
       votes_(node.hasher, node.clocks, node.settings.max_flows, node.settings.max_udp_flows),
+      bookmark_(ledger, node.settings.shards),
       vote_log_(node, seats_, votes_, ledger),
       transfers_(node, seats_, votes_, vote_log_),
       route_fetch_(node, seats_, transfers_),
@@ -187,6 +188,16 @@ void Home::on_membership(const Membership& membership) {
   seats_.on_membership(membership);
   transfers_.on_membership();
   route_fetch_.on_membership(membership);
+}
+
+void Home::resume(const Resumption& resumption) {
+  bookmark_.begin_life(resumption.life);
+  for (const auto& [shard, votes] : resumption.votes) {
+    for (const msg::Listed& vote : votes) votes_.merge(node_.hasher.key(vote.flow), vote);
+    transfers_.resume(shard);
+  }
+  depositor_.resume();
+  woke_at_ = node_.clocks.awake();
 }
 
 void Home::on_release(const msg::Release& release) {

@@ -6,6 +6,7 @@
 #include "fabric/connection/home_limits.h"
 #include "fabric/connection/route_waiters.h"
 #include "fabric/recovery/depositor.h"
+#include "fabric/recovery/resumption.h"
 #include "fabric/recovery/route_fetch.h"
 #include "fabric/tables/bars.h"
 #include "fabric/tables/pages.h"
@@ -38,6 +39,8 @@ class Home {
   void on_sole_copy(Peer& from, const msg::Copy& copy, Revision line);
   void on_page(Peer& from, const msg::Page& page);
   void on_membership(const Membership& membership);
+  // After the first membership.
+  void resume(const Resumption& resumption);
   void tick();
   void ask_about_missing_hosts();
   // Copies, audits and deposits.
@@ -53,6 +56,7 @@ class Home {
   }
 
   Seats& seats() { return seats_; }
+  Bookmark& bookmark() { return bookmark_; }
   Votes& votes() { return votes_; }
   HomeLimits& limits() { return limits_; }
   LastHolds& last_holds() { return last_holds_; }
@@ -92,6 +96,7 @@ class Home {
   Node& node_;
   Seats seats_;
   Votes votes_;
+  Bookmark bookmark_;
   VoteLog vote_log_;
   Transfers transfers_;
   RouteFetch route_fetch_;
@@ -99,7 +104,7 @@ class Home {
   HomeLimits limits_{node_, votes_};
   LastHolds last_holds_{node_};
   Auditor auditor_;
-  Depositor depositor_{node_, seats_, transfers_, votes_};
+  Depositor depositor_{node_, seats_, transfers_, votes_, bookmark_};
   RouteWaiters waiters_{node_};
   HalfOpenHolds half_open_;
   Bars bars_{node_};

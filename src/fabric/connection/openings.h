@@ -126,7 +126,7 @@ class Openings {
   RouteCache& cache_;
   BacklogBudget& budget_;
   HandBack hand_back_;
-  Pending<Opening, true> openings_{node_.hasher};
+  Pending<Opening, true> openings_{node_.hasher, node_.first_id};
   // Second SYNs that a host has taken. Should it fail before its server answers, the third would be late.
   struct LastTry {
     Key key;

@@ -90,7 +90,7 @@ class Rounds {
   const Residents& residents_;
   TableDelay table_delay_{node_, home_.seats()};
   OverdueSites overdue_sites_{node_};
-  Pending<Round, false> rounds_{node_.hasher};
+  Pending<Round, false> rounds_{node_.hasher, node_.first_id};
   std::deque<Waiting> waiting_;
   TokenBucket stamp_requests_{1000, 100};
   TokenBucket blind_resends_{200, 2000};

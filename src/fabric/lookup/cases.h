@@ -11,7 +11,7 @@ namespace ff {
 class Cases : private Pending<Case, true> {
  public:
   explicit Cases(const IngressParts& parts)
-      : Pending(parts.node.hasher),
+      : Pending(parts.node.hasher, parts.node.first_id),
         node_(parts.node),
         seats_(parts.seats),
         cache_(parts.cache),

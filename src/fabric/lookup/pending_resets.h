@@ -111,7 +111,7 @@ class PendingResets {
   LookupLimits& limits_;
   std::function<void(const Sighting&)> look_up_;
   LongQueue<Client> clients_;  // By id.
-  uint64_t first_id_ = 1;
+  uint64_t first_id_ = node_.first_id;
   // By a hash of the tuple, the low bits of the newest id. A clash costs a second question.
   absl::flat_hash_map<uint32_t, uint32_t> ids_;
   std::map<NodeId, Host> hosts_;

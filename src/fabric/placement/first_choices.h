@@ -48,7 +48,7 @@ class FirstChoices {
   Node& node_;
   Seats& seats_;
   const Residents& residents_;
-  Pending<Choice, true> choices_{node_.hasher};
+  Pending<Choice, true> choices_{node_.hasher, node_.first_id};
 };
 
 }  // namespace ff

@@ -66,11 +66,44 @@ void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
   deposit->due = node_.now() + kRenewAfter;
   deposit->unanswered = 0;
   if (deposit->hosts.back()->empty()) deposits.erase(deposit);
+  note_keepers(kept.shard);
+}
+
+// An heir's promises have no place there.
+void Depositor::note_keepers(ShardId shard) {
+  Bookmark::Keepers keepers{};
+  if (deposits_[shard].size() > keepers.size() || inherited_.contains(shard)) {
+    keepers = Bookmark::kTooManyKeepers;
+  } else {
+    std::ranges::transform(deposits_[shard], keepers.begin(), &Deposit::keeper);
+  }
+  bookmark_.note_keepers(shard, keepers);
+}
+
+// Until a keeper has confirmed a new version, its deposit may speak for any host.
+void Depositor::resume() {
+  const Membership& membership = *node_.peers.membership();
+  auto all = std::make_shared<std::vector<NodeId>>();
+  for (const Retirement& retirement : membership.retired) all->push_back(retirement.host);
+  for (const SiteMembers& site : membership.sites) {
+    for (const HostRecord& host : *site.hosts) all->push_back(host.node.id);
+  }
+  std::ranges::sort(*all);
+  for (size_t index = 0; index < deposits_.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    for (const NodeId keeper : bookmark_.keepers(shard)) {
+      if (keeper != NodeId::kNone) deposits_[shard].push_back({keeper, {all}, held_at(shard)});
+    }
+  }
+  may_be_named_.set();
+  has_granted_ = true;
+  next_shard_ = 0;
 }
 
 void Depositor::on_bequest(Peer& keeper, const msg::Bequest& bequest) {
   if (bequest.shard >= deposits_.size()) return;
   const bool agrees = !has_granted_ && node_.settings.takes(Shortcut::kHeirs);
+  if (agrees) bookmark_.note_keepers(bequest.shard, Bookmark::kTooManyKeepers);
   node_.transport.send(keeper, msg::Heir{bequest.shard, bequest.id, agrees});
   if (!agrees) return;
   std::vector<Inherited>& inherited = inherited_[bequest.shard];
@@ -121,6 +154,7 @@ Time Depositor::tick() {
   for (; next_shard_ < deposits_.size(); ++next_shard_) {
     if (!allowance_.open(node_.now())) return allowance_.opens_at() + 500us;
     review(static_cast<ShardId>(next_shard_));
+    note_keepers(static_cast<ShardId>(next_shard_));
   }
   if (!has_deposits_) may_be_named_ = may_be_silent_;
   return std::max(next_lap_, rest_until_);
@@ -218,6 +252,7 @@ void Depositor::review(ShardId shard) {
 void Depositor::send(ShardId shard, Deposit& deposit) {
   invariant(transfers_.has_votes_for(shard, *deposit.hosts.back()),
             "a deposit has all the votes that it claims");
+  note_keepers(shard);
   Peer& keeper = *node_.peers.find(deposit.keeper);
   const std::vector<NodeId>& hosts = *deposit.hosts.back();
   deposit.held_at = held_at(shard);

@@ -11,14 +11,20 @@
 #include <bitset>
 
 #include "fabric/recovery/transfers.h"
+#include "fabric/tables/bookmark.h"
 #include "fabric/tables/pages.h"
 
 namespace ff {
 
 class Depositor {
  public:
-  Depositor(Node& node, const Seats& seats, const Transfers& transfers, Votes& votes)
-      : node_(node), seats_(seats), transfers_(transfers), votes_(votes), deposits_(node.settings.shards) {}
+  Depositor(Node& node, const Seats& seats, const Transfers& transfers, Votes& votes, Bookmark& bookmark)
+      : node_(node),
+        seats_(seats),
+        transfers_(transfers),
+        votes_(votes),
+        bookmark_(bookmark),
+        deposits_(node.settings.shards) {}
 
   // Some agent may have a deposit that claims to have all of this shard's votes for the host.
   bool withholds(ShardId shard, NodeId host) const;
@@ -30,6 +36,8 @@ class Depositor {
   bool has_left() const;
   void on_kept(const Peer& keeper, const msg::DepositKept& kept);
   void on_bequest(Peer& keeper, const msg::Bequest& bequest);
+  // Rule 14: the deposits of the last process bind this one.
+  void resume();
   void note_grant() { has_granted_ = true; }
   Time tick();
   void serialize(Archive& archive);
@@ -66,6 +74,7 @@ class Depositor {
   bool covers_live_host(const Deposit& deposit) const;
   bool is_kept(ShardId shard) const;
   void take_on_inherited(ShardId shard);
+  void note_keepers(ShardId shard);
   void review(ShardId shard);
   void send(ShardId shard, Deposit& deposit);
 
@@ -73,6 +82,7 @@ class Depositor {
   const Seats& seats_;
   const Transfers& transfers_;
   Votes& votes_;
+  Bookmark& bookmark_;
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
   std::optional<Time> leave_by_;
   bool deposits_all_ = false;
@@ -86,7 +96,7 @@ class Depositor {
   absl::flat_hash_map<ShardId, std::vector<Inherited>> inherited_;
   Writer entries_;  // Of the page that is being filled.
   bool has_granted_ = false;
-  uint64_t last_id_ = 0;
+  uint64_t last_id_ = node_.first_id - 1;
   std::pair<uint64_t, uint64_t> changes_seen_;
   bool has_deposits_ = false;  // As the latest lap has found, like the next.
   bool stuck_ = false;

@@ -39,7 +39,8 @@ void Transfers::on_seats_changed(ShardId shard, Seat own_seat_before) {
 
 void Transfers::on_own_seat_changed(ShardId shard, Seat before) {
   // It has succeeded itself.
-  if (caught_up(shard) && seats_.mine(shard) && seats_.follows(shard, node_.self.site, before.since)) return;
+  if (caught_up(shard) && seats_.mine(shard) && seats_.follows(shard, node_.self.site, before.since))
+    return vote_log_.on_new_tenure(shard);
   if (caught_up(shard)) {
     sole_witness_.on_unseated(shard, before.since);
     unseated_.push_back(shard);
@@ -80,6 +81,12 @@ void Transfers::refresh_all() {
     const auto shard = static_cast<ShardId>(index);
     if (caught_up(shard)) begin(shard);
   }
+}
+
+void Transfers::resume(ShardId shard) {
+  vote_log_.on_caught_up(shard);
+  set_standing(shard, /*complete=*/true);
+  begin(shard);  // It has missed routes, as in a pause.
 }
 
 void Transfers::begin(ShardId shard) {

@@ -27,6 +27,8 @@ class Transfers {
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
   void refresh_all();
+  // Rule 14. The votes have come back from the ledger.
+  void resume(ShardId shard);
   // Until then a rebuild waits for every other seat to be filled, since each new holder would make it begin
   // again. While one is `certain` to come, nothing is asked at all.
   void expect_new_seats(Time until, bool certain) {
@@ -159,7 +161,7 @@ class Transfers {
   std::vector<std::unique_ptr<Transfer>> transfers_;  // By shard.
   size_t under_way_ = 0;
   absl::flat_hash_map<NodeId, Time> last_page_at_;
-  uint64_t last_id_ = 0;
+  uint64_t last_id_ = node_.first_id - 1;
   uint64_t changes_ = 0;
   Time seats_move_until_{};
   Time rest_until_{};

@@ -393,15 +393,20 @@ Announcement StartupForwarder::announcement() const {
   return speaker_->is_useful() ? Announcement::kLastResort : Announcement::kWithdrawn;
 }
 
-void StartupForwarder::hand_over(Forwarder& forwarder, Time now) {
+bool StartupForwarder::may_resume_from(const Membership& saved) const {
+  return speaker_->has_run_for(kResumeAfter) && heard_ <= saved.revision &&
+         (!membership_ || membership_->revision <= saved.revision);
+}
+
+void StartupForwarder::hand_over(Forwarder& forwarder, Time now, bool has_resumed) {
   Node& node = speaker_->node;
   node.clocks.advance(now);
   expire_waiting();
   node.transport.flush_all();
   // It may have gone back to its predecessor's id. Those that heard it under its own remember the numbers.
   const NodeId own = forwarder.status().self.id;
-  const bool has_used_own =
-      speaker_->earlier_ids.contains(own) || (node.self.id == own && node.transport.has_sent());
+  const bool has_used_own = has_resumed || speaker_->earlier_ids.contains(own) ||
+                            (node.self.id == own && node.transport.has_sent());
   Forwarder::Legacy legacy{.spoke_as = has_used_own ? own : NodeId::kNone,
                            // It may have begun with this very millisecond's numbers.
                            .unused_sequence = unused_sequence() + numbers_of_a_millisecond(),
@@ -410,6 +415,7 @@ void StartupForwarder::hand_over(Forwarder& forwarder, Time now) {
                            .routes = speaker_->routes_to_keep(),
                            .notifier = &node.notifier};
   forwarder.inherit(legacy);
+  if (has_resumed) datagrams_.clear();  // They were for this same id, and have been read.
   for (const std::vector<uint8_t>& datagram : std::exchange(datagrams_, {}))
     forwarder.on_datagram(datagram, now);
   for (const Waiting& packet : std::exchange(waiting_, {})) {

@@ -34,8 +34,11 @@ class StartupForwarder {
   Announcement announcement() const;
   // The newest revision that a datagram has named. An etcd that has not reached it has lost its history.
   Revision heard() const { return heard_; }
+  // Rule 14: it has waited for long enough, and has heard of nothing newer than the saved membership. If the
+  // fabric has gone on, passing packets serves the players better than an outdated forwarder would.
+  bool may_resume_from(const Membership& saved) const;
   // Gives it the routes, datagrams and packets that are here, before any other call to it.
-  void hand_over(Forwarder& forwarder, Time now);
+  void hand_over(Forwarder& forwarder, Time now, bool has_resumed = false);
 
  private:
   struct Speaker;

@@ -137,15 +137,15 @@ void VoteLog::clear_out() {
   }
 }
 
-// Writes again the chains for which there was no room, and frees those that are of no use.
+// Writes again the chains for which there was no room or whose tenure is over, and frees those that are of no
+// use.
 void VoteLog::tick() {
   if (ledger_.id() == 0 || !timer_.due(node_.now())) return;
   for (size_t step = 0; step < kShardsTendedAtOnce; ++step) {
     const auto shard = static_cast<ShardId>(tended_++ % follows_votes_.size());
-    const bool is_kept = ledger_.tenure(shard) != Revision::kNone;
     if (follows_votes_[shard] != 0) {
-      if (!is_kept) rewrite(shard);
-    } else if (is_kept && is_of_no_use(shard)) {
+      if (ledger_.tenure(shard) != tenure(shard)) rewrite(shard);
+    } else if (ledger_.tenure(shard) != Revision::kNone && is_of_no_use(shard)) {
       ledger_.drop(shard);
     }
   }

@@ -22,6 +22,8 @@ class VoteLog {
 
   void prefetch(ShardId shard) const { ledger_.prefetch(shard); }
   void on_caught_up(ShardId shard);
+  // It has succeeded itself, and votes on. The chain is dated anew in its turn.
+  void on_new_tenure(ShardId shard) { ledger_.note_voting(shard, tenure(shard)); }
   // The chain stays, since an empty seat may come back.
   void on_unseated(ShardId shard) { follows_votes_[shard] = 0; }
   // It grants before it has caught up, which the chain will not show. So that is dropped.

@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr uint64_t kDatagramsPerPing = 8;
+constexpr uint64_t kCopyFollowsWithin = 16;  // Datagrams.
 constexpr unsigned kSequenceBitsPerLife = 44;
 constexpr unsigned kSequenceBitsPerMs = 20;
 constexpr uint64_t kFirstStartupSequence = uint64_t{1} << 63;
@@ -381,7 +382,9 @@ bool Transport::is_fresh(Peer& from, const Header& header) {
   if (link.mark == nullptr && find_mark_) link.mark = find_mark_(header.from, header.channel);
   if (!link.received) link.received = std::make_unique<ReplayWindow>(link.mark != nullptr ? *link.mark : 0);
   if (!link.received->accept(header.sequence)) {
-    if (header.sequence >= kFirstStartupSequence)
+    // A lossy link's second copy follows its first closely.
+    if (header.sequence >= kFirstStartupSequence &&
+        link.received->next() - header.sequence > kCopyFollowsWithin)
       send(from, msg::Outdated{link.received->next(), header.channel});
     return false;
   }

@@ -134,9 +134,7 @@ class Transport {
   friend class PathWatch;
 
   template <typename Message>
-  static constexpr bool kCarriesPacket = requires(Message message) {
-    Bytes{message.packet};
-  };
+  static constexpr bool kCarriesPacket = requires(Message message) { Bytes{message.packet}; };
 
   // Inside a site nothing holds flow-table messages up, so they need no datagrams of their own. But nothing
   // that a startup forwarder tells a forwarder may pass for a sign of life from the process whose id it has.

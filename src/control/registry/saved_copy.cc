@@ -1,0 +1,68 @@
+#include "control/registry/saved_copy.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "control/registry/fabric_record.h"
+#include "control/replace_file.h"
+#include "table/key.h"
+#include "wire/channel.h"
+
+namespace ff {
+namespace {
+
+std::filesystem::path path_of_copy(const Config& config) {
+  return config.forwarder_state_dir /
+         fmt::format("etcd-copy-{}-{}", config.sites[config.node.site], config.forwarder_number);
+}
+
+// The file's first line.
+std::string heading_of_copy(std::string_view text) {
+  return fmt::format("flowfabric etcd copy 1 {:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+void require_same_terms(const Config& config, const FabricRecord& fabric) {
+  check_fits(config, fabric);
+  if (fabric.wire_version != kWireVersion) throw Refused("it is of another release");
+  for (const std::string& difference :
+       {key_difference(config, names_of(config.settings.keys), fabric), service_difference(config, fabric),
+        missing_service(config, fabric)}) {
+    if (!difference.empty()) throw Refused(difference);
+  }
+}
+
+}  // namespace
+
+std::optional<SavedCopy> SavedCopy::load(const Config& config) {
+  std::ifstream file(path_of_copy(config));
+  if (!file) return std::nullopt;
+  try {
+    std::string heading;
+    std::string text;
+    std::getline(std::getline(file, heading), text);
+    if (heading != heading_of_copy(text)) throw Refused("it is damaged");
+    CopyReport report = CopyReport::in(nlohmann::json::parse(text)).value();
+    const etcd::Outcome read{.revision = report.revision, .entries = report.entries};
+    FabricRecord fabric = decode_fabric(read.find(KeySpace(config).fabric()));
+    require_same_terms(config, fabric);
+    Mirror mirror(config, read);
+    std::shared_ptr<const Membership> membership = mirror.snapshot();
+    return SavedCopy{std::move(report), std::move(fabric), std::move(mirror), std::move(membership)};
+  } catch (const std::exception& error) {
+    spdlog::warn("this forwarder cannot resume from {}: {}", path_of_copy(config).string(), error.what());
+    return std::nullopt;
+  }
+}
+
+void SavedCopy::store(const Config& config, const CopyReport& report) {
+  const std::string text = report.to_text();
+  replace_file(path_of_copy(config), fmt::format("{}\n{}\n", heading_of_copy(text), text));
+}
+
+void SavedCopy::remove(const Config& config) {
+  std::error_code there_is_none;
+  std::filesystem::remove(path_of_copy(config), there_is_none);
+}
+
+}  // namespace ff
