@@ -46,7 +46,7 @@ struct Forwarder::Parts {
 };
 
 Forwarder::Forwarder(Settings settings, const NodeInfo& self, std::shared_ptr<const Membership> membership,
-                     ForwarderPorts& ports, Time now)
+                     ForwarderPorts& ports, Time now, Origin /*origin*/)
     : parts_(std::make_unique<Parts>(std::move(settings), self, ports, now)) {
   on_membership(std::move(membership), now);
 }

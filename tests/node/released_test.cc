@@ -467,7 +467,7 @@ TEST_F(FifthReleasedFiles, GiveTheSameVotesOrNoneIfAPageOfTheLedgerIsLost) {
   }
 }
 
-// That fabric was killed with 24 UDP flows, from the ports 5001 to 5024. Nothing of it needs converting.
+// That fabric was killed with 24 UDP flows, from the ports 5001 to 5024. Only its ledger needs converting.
 class SixthReleasedFiles : public ReleasedTable {
  protected:
   static constexpr NodeId kHost{9};
