@@ -16,6 +16,8 @@ A case is a limit only if two runs need different answers, and look the same to 
 | Clients with no record left, or out of reach | There is no such client. | Yes. Its next packet is answered. |
 | A lossy host; a NAT pool in a flood | The next packet gets through; the SYN is forged. | Yes. The client's time-out bounds it. |
 | A route that the router drops; a copy of etcd | The route is taken, but draws no player; it is the real etcd. | Yes. Neither ends a connection by itself. |
+| A site that is alone for 90 s | Most sites live, and give its 5-tuples away. | Yes: a reset, in place of a second server. |
+| A server that claims late, and restarts | Its successor claimed before it listened. | The same. |
 | A dead agent on a live machine | The agent is restarting. | Yes: late, in place of a wrong reset. |
 
 ## What did not pass
