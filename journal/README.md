@@ -679,6 +679,7 @@ Entries from before 0.5.0 use these names:
 - [Reading the code against the standards](standards-reading.md) (0.1.0)
 - [The test of tunnels failed by chance](tunnel-test-route.md) (0.4.0)
 - [The tests that 0.5.1 changed](review-of-0.5.1-tests.md) (0.5.1)
+- [The kernel's deadline tests become strict in CI](strict-kernel-tests.md) (0.6.0)
 - [The real-time tests get a strict form](strict-tests.md) (0.5.1)
 - [A test of the agent's repairs failed by chance](flushed-rules-by-chance.md) (0.5.1)
 - [The trial of limits refused its own ordinary players](trial-of-limits.md) (0.5.1)

@@ -43,9 +43,11 @@ Each figure is late connections in 10,000 that are under 13 s old.
 
 Linux's first two figures rest on 65 and 20 late connections, so the new emulator is within two standard errors of each.
 
+In the twin of `experiments/young_moves.toml`, with whole fabrics and connections of every age, three seeds had 3, 3 and 16 late before, and 21, 12 and 74 now. The latter are with the guard below.
+
 ## What it broke
 
-All 46 twins passed unchanged. `YoungMoves.AtMostThreeInTenThousandAreLateBehindAQuickRouter` failed, with 16 against its 12. Half of those had a timeout just under the 480 ms from which the agent guards a client, or were over 10 s old.
+All 46 twins passed unchanged, and 41 of them on six fresh seeds each. `YoungMoves.AtMostThreeInTenThousandAreLateBehindAQuickRouter` failed, with 16 against its 12. Half of those had a timeout just under the 480 ms from which the agent guards a client, or were over 10 s old.
 
 | Guarded from | Up to the age of | Late in four pairs of seeds, routers of 100-200 ms | In three, 400-500 ms | The farthest host's own packets |
 |--:|--:|--:|--:|--:|
@@ -69,3 +71,5 @@ and `lossy-network` in 1 of 12 seeds. It counts only if that resend is lost by c
 ## Still unlike Linux
 
 The congestion window never falls under ten segments, and a measured round trip is capped at its path's and 45 ms: see [why](emulated-tcp-timeouts.md). Both are kinder.
+
+The simulator's TCP is unchanged. It has no SACK and ignores windows, so a fair probe there needs both, and a way to recognise the known issue in a campaign. Its timers are still punctual.

@@ -1,7 +1,7 @@
 """The four promises, for the kernel's own TCP, through a site loss while membership changes.
 
-Each deadline is the promise's own, and a wait gains only the stalls that overlap it. So it runs alone.
-Only the second behind the simulated router has a margin, which STRICT=1 takes away.
+The 2 s are the promises' own, and a wait gains only the stalls that overlap it. So it runs alone. The 1 s
+has the margin of running_clock.py, unless STRICT=1.
 """
 
 import asyncio
@@ -151,23 +151,22 @@ def loss(request, tmp_path_factory):
         newcomers = [lab.open(family) for family in [socket.AF_INET, socket.AF_INET6] * 30]
         stopwatch = Stopwatch()
         lost_at, waits = asyncio.run(lose_site(lab, players, newcomers, captures))
-        # That router leaves little room, and a hitch before the loss lengthens TCP's timers.
-        margin_s = 0 if has_bgp or STRICT else stopwatch.stood_s
+        stood_s = stopwatch.stood_s
         for role in ["backends", "forwarders"] if has_bgp else ["backends"]:
             assert kernel_packets(lab, role) > len(players), "the kernel must be carrying players"
-    return players, lost_at, captures, waits, margin_s
+    return players, lost_at, captures, waits, stood_s
 
 
 def test_connections_whose_server_lives_go_on_within_a_second(loss):
-    players, *_, margin_s = loss
+    players, *_, stood_s = loss
     survivors = [player for player in players if player.server["site"] != LOST_SITE]
     assert {(p.kind, p.server["number"]) for p in survivors} == set(itertools.product(KINDS, [0, 1]))
     assert [player for player in survivors if player.reset_at] == []
     trips_s = [[ended - began for began, ended in player.round_trips] for player in survivors]
     added_s = [max(own_s) - min(own_s) for own_s in trips_s if own_s]
-    print(f"worst added delay: {max(added_s):.3f} s")
+    print(f"worst added delay: {max(added_s):.3f} s; the machine stood for {stood_s:.3f} s")
     worst_net_s = max(worst_added_s(player.round_trips) for player in survivors if player.round_trips)
-    assert min(worst_net_s, max(added_s) - margin_s) <= 1
+    assert (worst_net_s if STRICT else max(added_s) - stood_s) <= 1
     assert max(added_s) > 0.05, "the loss must have been felt"
 
 
