@@ -33,9 +33,9 @@ These runs used 0.5.1's own build, on three cores of a crowded machine. On real 
 | Run | Went on | Reset | Refused |
 |---|--:|--:|--:|
 | Real sockets and BIRD, in the former order | 1,562 | **72** | 146 |
-| The same in the new order, two runs | 1,485; 1,623 | 0 | 152; 369 |
-| `tests/upgrade/run`, seeds 1 to 3: 24 nodes under load | 3,790; 3,597; 3,618 | 0 | 94; 417; 371 |
+| The same in the new order, three runs | 1,485; 1,623; 1,549 | 0 | 152; 369; 268 |
+| `tests/upgrade/run`, seeds 1 to 4: 24 nodes under load | 3,790; 3,597; 3,618; 3,528 | 0 | 94; 417; 371; 499 |
 
-The slowest echo took 5 to 10 s, which includes the whole restart. The nodes' files, a weight and a claim were the same afterwards. In the two most crowded drills, 90 and 61 of the refusals came in what the judge took for a calm. The drill exits with 1 for [the late answers in its gap](upgrade-steps.md#late-answers-in-the-gap).
+The last run of each of the last two rows also converted the ledgers. The slowest echo took 5 to 10 s, which includes the whole restart. The nodes' files, a weight and a claim were the same afterwards. In the last three drills, with the machine at its most crowded, 90, 61 and 134 of the refusals came in what the judge took for a calm. The drill exits with 1 for [the late answers in its gap](upgrade-steps.md#late-answers-in-the-gap).
 
-`tests/node/released-0.5.1` has a table, a ledger, a `state_dir` and etcd's values, from a fabric of 0.5.1 that was killed. All opened with no change to the product.
+`tests/node/released-0.5.1` has a table, a ledger, a `state_dir` and etcd's values, from a fabric of 0.5.1 that was killed. All open, and the ledger is converted.
