@@ -29,6 +29,19 @@ The controls use `ForPlayer`, which existed, so a forwarder only answers probes 
 
 **Still open.** A forwarder has an address of one family, so the other goes untested: `test_known_issue_a_check_of_the_other_family_is_found`. A check of TCP alone passes the probes too.
 
+### A failed attempt at probes for TCP and the other family
+
+A witness has one address and a UDP socket. But every forwarder takes both protocols at each anycast address, so the host might send its probe *to* the address that it sends from. We sent such packets by hand in the lab, each beside a control from the host's own address, and watched the forwarder's card.
+
+| Network | Probe | Control |
+|---|---|---|
+| Open | Arrives, in both families and protocols | Arrives |
+| Checks the source, only for TCP or only in IPv6 | Lost in just those | Arrives |
+| Drops packets whose two addresses are equal, and serves every player | Lost | Arrives |
+| Drops what netfilter calls invalid | TCP is lost | TCP is lost |
+
+So it finds the check, but the third network looks the same, and all of its hosts would close. A forwarder's control would tell them apart only if it passed the same filter. A forwarder's strict `rp_filter` also kept the IPv4 probes from its device, and not the controls. It was not built. A witness with an address of each family and a raw socket remains untried.
+
 ## A silent gateway
 
 Linux asks a gateway again only 20 to 50 s after its last confirmation. The agent could have it ask every second, but a router that limits ARP, or restarts its control plane while it forwards, would then lose its neighbour entry on every host within 4 s, and all UDP players with it.

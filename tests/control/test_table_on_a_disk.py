@@ -225,6 +225,25 @@ def test_known_issue_so_does_one_that_has_no_room_in_run(files: Fabric) -> None:
     clear_dev_shm_between_two_agents(files, "64k")
 
 
+def test_one_that_is_removed_under_its_agent_is_put_back_in_run(files: Fabric, table: Path) -> None:
+    with on_a_machine_of_its_own(files, "64k") as restart:
+        port = eventually(lambda: files.player_of("west"))
+        before = files.status(AGENT)
+        for script in (
+            "mount -o remount,size=4G /run; find /dev/shm -mindepth 1 -delete",
+            "mv /run/flowfabric-tables /run/old; rm -r /run/old",
+        ):
+            place = table.readlink()
+            there = ["nsenter", f"--mount=/proc/{files.processes[AGENT].pid}/ns/mnt"]
+            count = files.log(AGENT).count("has put them back")
+            subprocess.run([*there, "sh", "-ec", script], check=True)
+            eventually(lambda place=place: table.readlink() != place)
+            eventually(lambda count=count: files.log(AGENT).count("has put them back") > count)
+            restart("true")
+            assert_keeps(files, before, port)
+            assert table.readlink().parent == Path("/run/flowfabric-tables")
+
+
 def test_one_that_is_in_dev_shm_already_opens_there(files: Fabric, table: Path) -> None:
     """As every moved table of 0.5.1 is."""
     with on_a_machine_of_its_own(files, "64k") as restart:
