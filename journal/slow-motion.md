@@ -69,3 +69,7 @@ while it is stopped.
 
 Each node keeps a spare connection to every member of etcd that it has asked, and the lab's proxy held two sockets for each. Above 4,000 sessions, one that has had its
 answer now gives up its socket to the member, and later closes. Smaller drills are left as they were. In slow motion a quarter of the nodes start at once, in place of 36.
+
+With that, 1,200 forwarders and 240 hosts were ready after 15.3 slowed seconds. The drill had at most 14,028 files open, sampled every 3 s. That was one run, on seven shared cores, and took
+40 real minutes, for 22 of which it was paused. It was ended once 30,000 connections were open, so it has no verdict. At nice 19 beside other work it hardly moved, since its clock
+waits for the most starved thread.
