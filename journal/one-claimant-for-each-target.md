@@ -13,6 +13,8 @@
 | Answer 409 at once. | Docker gives the next container the last one's address, and the agent may need 0.6 s to see that one go. So a contested claim waits for up to 750 ms. |
 | Refuse a second claim that names neither owner nor process. | Such claims already count as one server's on a port, and an operator's fixed mappings are written so. For them alone the old guess stays, as the lesser harm. |
 
+**Protocols.** The first form also refused a TCP service's claim for a UDP service's at the same address and port, and let it end that one's flows. Those are different sockets, so only services with a protocol in common meet.
+
 **Stored claims.** 0.5.1 let any claims share a target, so a stored claim with a target opens as shared. A renewal never takes the flag away, since the old matches' launchers do not send it.
 
 **A late claim stays a limit.** A server that claims after its players have come, and reopens its socket, still looks like a successor that claims before it listens. A claim's process does not settle that: a successor may have been started early, and the agent may not read which sockets a process has.

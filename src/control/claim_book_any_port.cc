@@ -63,7 +63,7 @@ void ClaimBook::give_out_ports() {
 }
 
 TargetRivals ClaimBook::rivals_of(const ClaimRequest& request) const {
-  return ClaimChange(request, claims_).rivals_among(claims_);
+  return ClaimChange(request, claims_).rivals_among(claims_, latest_->settings.services);
 }
 
 std::vector<ServicePort> ClaimBook::assign_spare_ports() {

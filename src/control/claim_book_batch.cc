@@ -66,14 +66,15 @@ class ClaimBook::Batch {
     book_.guard_leases(waiting.request);  // One may have lapsed just now.
     require_wanted(change);
     if (is_too_late(change)) throw Refused(kTooLate);
-    const TargetRivals rivals = change.rivals_among(book_.claims_);
+    const std::vector<Service>& services = book_.latest_->settings.services;
+    const TargetRivals rivals = change.rivals_among(book_.claims_, services);
     if (!rivals.refusal.empty()) {
       if (Clock::now() - waiting.since > kTargetsEndShowsWithin) throw Refused(rivals.refusal);
       return defer(waiting);
     }
     require_in_time(waiting);
     if (unwritten_ + change.unwritten.size() > kMaxPortsInAClaim || has_any(busy_, rivals.lapsed) ||
-        !change.rivals_among(planned_).refusal.empty())
+        !change.rivals_among(planned_, services).refusal.empty())
       return defer(waiting);
     unwritten_ += change.unwritten.size();
     change.displaced.insert(change.displaced.end(), rivals.lapsed.begin(), rivals.lapsed.end());

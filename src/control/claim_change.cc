@@ -23,6 +23,13 @@ bool is_another_server(const ClaimRequest& request, const HeldClaim& held) {
          request.others_of(holder) == holder.processes;
 }
 
+// A target's TCP port and its UDP port are different sockets.
+bool share_a_protocol(const std::vector<Service>& services, ServiceId a, ServiceId b) {
+  if (std::max(a, b) >= services.size()) return true;
+  return std::ranges::find_first_of(services[a].protocols, services[b].protocols) !=
+         services[a].protocols.end();
+}
+
 }  // namespace
 
 // Linux gives the next container a dead one's namespace number, and its server the same process id. With no
@@ -83,17 +90,18 @@ void ClaimChange::note_new_targets(ServicePort port, const HeldClaim& own) {
   }
 }
 
-TargetRivals ClaimChange::rivals_among(const HeldClaims& claims) const {
+TargetRivals ClaimChange::rivals_among(const HeldClaims& claims, const std::vector<Service>& services) const {
   TargetRivals rivals;
   if (new_targets_.empty()) return rivals;
   ClaimRequest asker = request;
+  const ServiceId service = request.any_port_of ? *request.any_port_of : request.ports.front().service;
   for (const auto& [port, held] : claims) {
     const auto target = std::ranges::find_if(held.targets, [&](const Endpoint& one) {
       const auto wanted = new_targets_.find(one);
       return wanted != new_targets_.end() && !(wanted->second && held.is_shared);
     });
     if (target == held.targets.end() || held.ends == HeldClaim::kEnded ||
-        std::ranges::binary_search(request.ports, port))
+        std::ranges::binary_search(request.ports, port) || !share_a_protocol(services, service, port.service))
       continue;
     asker.claimant.backend = held.claimant.backend;  // One server may serve several services.
     if (!held.is_live() || held.claimant.has_ended()) {

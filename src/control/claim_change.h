@@ -28,7 +28,7 @@ class ClaimChange {
 
   // It does more than keep up the claims that its server has.
   bool adds_a_port() const { return live.size() + revived.size() < request.ports.size(); }
-  TargetRivals rivals_among(const HeldClaims& claims) const;
+  TargetRivals rivals_among(const HeldClaims& claims, const std::vector<Service>& services) const;
   bool was_released(const HeldClaims& claims) const;
   void apply(HeldClaims& claims) const;
 

@@ -21,6 +21,13 @@ bool is_settled(const Hold& hold) {
   return hold.flow.is_tcp() ? !hold.unconfirmed() : hold.attempt != Hold::Attempt::kSent;
 }
 
+// No other server listens for UDP at the claim's targets.
+bool has_udp_alone(const MachineServices& services, ServicePort port, const ClaimedTarget& claim) {
+  return !claim.is_shared &&
+         (port.service >= services.in_force.size() ||
+          std::ranges::count(services.in_force[port.service].protocols, Protocol::kUdp) > 0);
+}
+
 }  // namespace
 
 using bpf::Origin;
@@ -126,26 +133,26 @@ void HostServers::name(const NamedTargets& named) {
   for (const auto& [port, claim] : named_.of_claims) {
     const auto earlier = before.of_claims.find(port);
     const ClaimedTarget* last = earlier != before.of_claims.end() ? &earlier->second : nullptr;
-    if (last == nullptr || *last != claim) on_claim(port.port, claim, last);
+    if (last == nullptr || *last != claim) on_claim(port, claim, last);
   }
   if (is_first) new_claimants_.clear();
   forget_ended_containers();
 }
 
 // For one that is new or has changed.
-void HostServers::on_claim(uint16_t port, const ClaimedTarget& claim, const ClaimedTarget* last) {
+void HostServers::on_claim(ServicePort port, const ClaimedTarget& claim, const ClaimedTarget* last) {
   const bool is_first_target = last != nullptr && last->targets.empty() && !claim.targets.empty();
   const auto knows_socket = [&](const IpAddress& address) {
-    const auto known = claimants_sockets_.find(bpf::PortKey{{address, port}});
+    const auto known = claimants_sockets_.find(bpf::PortKey{{address, port.port}});
     return known != claimants_sockets_.end() && known->second.claim == claim.server;
   };
   has_first_targets_ |= is_first_target;
   if (is_first_target || std::ranges::any_of(anycast_, knows_socket))
-    note_changed(std::array{bpf::PortKey{{.port = port}}});
+    note_changed(std::array{bpf::PortKey{{.port = port.port}}});
   for (const Endpoint& target : claim.targets) {
     if (silent_.contains(target.address)) vouched_.try_emplace(target.address, claim.targeted_at);
     watch_.expect(target.address);
-    if (claim.is_shared || (last != nullptr && last->server == claim.server)) continue;
+    if (!has_udp_alone(services_, port, claim) || (last != nullptr && last->server == claim.server)) continue;
     const std::vector<bpf::PortKey> ports =
         records_.ports_of(bpf::server_key(target, false, is_own(target.address)));
     if (!ports.empty()) new_claimants_[target] = claim.server;
@@ -486,7 +493,8 @@ bool HostServers::may_be_restart(const Hold& hold, const UdpListener& listener) 
   const bpf::Target own = target_of(hold).value_or(bpf::Target{});
   const auto names_target = [&](const auto& other) {
     const ClaimedTarget& next = other.second;
-    return !next.is_shared && next.server != server && std::ranges::count(next.targets, own.server) > 0;
+    return next.server != server && std::ranges::count(next.targets, own.server) > 0 &&
+           has_udp_alone(services_, other.first, next);
   };
   if (claim == nullptr)
     return own.origin != Origin::kClaim || std::ranges::none_of(named_.of_claims, names_target);

@@ -123,7 +123,7 @@ class HostServers {
   void list_watched();
   void note_changed(std::span<const bpf::PortKey> ports);
   void visit_changed(std::span<const Hold> holds, FindHold find_hold);
-  void on_claim(uint16_t port, const ClaimedTarget& claim, const ClaimedTarget* last);
+  void on_claim(ServicePort port, const ClaimedTarget& claim, const ClaimedTarget* last);
   bool has_successor_at_target(const Hold& hold) const;
   void review_claim_of(const Hold& hold, FindHold find_hold);
   void on_moved(Hold& hold);

@@ -71,12 +71,16 @@ class Play:
 
     def insist_beside_the_dead(self, match: Match, path: str) -> int:
         """A container that went before the agent could ask it keeps its claims, and so its target."""
-        if (status := self.insist(f"{path}&ttl_s=0")) != 409:
+        dead = {
+            port: claim
+            for port, claim in self.claims.items()
+            if claim.is_live and claim.match.box == match.box and not claim.match.runs
+        }
+        if (status := self.insist(f"{path}&ttl_s=0")) != 409 or not dead:
             return status
-        for port, claim in self.claims.items():
-            if claim.is_live and claim.match.box == match.box and not claim.match.runs:
-                self.insist(f"/release?ports={port}&owner={claim.match.name}")
-                claim.is_live = False
+        for port, claim in dead.items():
+            self.insist(f"/release?ports={port}&owner={claim.match.name}")
+            claim.is_live = False
         return self.insist(f"{path}&ttl_s=0")
 
     def some_match(self) -> Match:

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 from echo_matches import TOLD, Match, Player, answers, ask_agent, claim, hand_over, is_claimed, matches_lab
-from harness import PROGRAM, Lab, let_nodes_look, wait_until
+from harms import PassedError
+from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
 from strict_host import HOST, UDP, V4, restart_agent, wait_for_hosts
 from test_services import apply, service
 from test_successors import assert_told, play
@@ -187,6 +188,54 @@ def test_the_claims_that_0_5_1_stored_at_one_target_go_on(lab: Lab) -> None:
         claim(lab, 7562, target(7560), "--owner=new", "--shared")
         assert_refused(lab, 7563, target(7560), "--owner=stranger")
         play(server, players)
+
+
+@pytest.mark.parametrize(
+    ("port", "options"), [(7564, []), (7566, ["--owner=both"])], ids=["nameless", "owned"]
+)
+def test_one_server_may_have_two_ports_at_one_target(lab: Lab, port: int, options: list[str]) -> None:
+    with listen(lab, port) as server:
+        claim(lab, port, target(port), *options)
+        play(server, players := [Player(lab, UDP, port)])
+        claim(lab, port + 1, target(port), *options)
+        let_nodes_look()
+        play(server, [*players, Player(lab, UDP, port + 1)])
+
+
+@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/concepts/guarantees.md")
+def test_known_issue_a_nameless_match_gets_no_players_of_the_last_one(lab: Lab) -> None:
+    with listen(lab, 7568) as server:
+        claim(lab, 7568, target(7568))
+        play(server, players := [Player(lab, UDP, 7568)])
+    claim(lab, 7569, target(7568))
+    with listen(lab, 7568) as following:
+        players[0].take_unread()
+        players[0].socket.send(b"move")
+        if following in readable([players[0].socket, following], 10):
+            raise PassedError
+
+
+def test_a_tcp_service_and_a_udp_service_do_not_meet_at_a_target(tmp_path: Path) -> None:
+    with matches_lab(tmp_path) as lab:
+        name, vips = (
+            tomllib.loads(Path(lab.info["config"]).read_text())["service"][0]["name"],
+            [*lab.vips.values()],
+        )
+        game = service(name, vips, 7580).replace("'tcp', ", "")
+        apply(lab, game + service("chat", vips, 7581).replace(", 'udp'", ""), "--force")
+        ask_agent(lab, "backend", "add", "talk", "--service=chat")
+        wait_until(
+            lambda: try_claim(lab, 7581, [], "--owner=chat").returncode == 0, "the agent has the backend"
+        )
+        with listen(lab, 7580) as server:
+            claim(lab, 7580, target(7580), "--owner=game")
+            play(server, players := [Player(lab, UDP, 7580)])
+            claim(lab, 7581, target(7580), "--owner=chat")
+            ask_agent(lab, "release", 7581, "--owner=chat")
+            let_lapse(lab, 7580, "game")
+            claim(lab, 7581, target(7580), "--owner=next")
+            let_nodes_look()
+            play(server, players)
 
 
 def test_claims_of_any_port_follow_the_same_rule(lab: Lab) -> None:
