@@ -85,6 +85,14 @@ bool may_be_the_old_flow(const Story& story, const Record& record) {
   return story.first_sent < known + kUdpFlowLasts;
 }
 
+// The flows that follow a tuple's first have the same promise. A server reports a visit's two ends.
+bool keeps_each_server(std::vector<Observation> seen) {
+  std::ranges::sort(seen, {}, &Observation::at);
+  return std::ranges::adjacent_find(seen, [](const Observation& last, const Observation& next) {
+           return last.server != next.server && next.at - last.at < kUdpFlowLasts;
+         }) == seen.end();
+}
+
 bool is_calm(const Story& story, const Record& record) {
   constexpr std::array kHarmless{Action::kRouteShift, Action::kMembershipLag, Action::kClockStep};
   return std::ranges::none_of(record.faults(), [&](const Happening& fault) {
@@ -214,7 +222,7 @@ bool Judge::judge_other_servers(const Story& story, const Record& record) {
   }
   const Time first_at = std::ranges::min(elsewhere, {}, &Observation::at).at;
   if (scenario_.traffic[story.group].server_packets_per_s.mean() == 0 &&
-      idle_from <= first_at - kUdpFlowLasts)
+      idle_from <= first_at - kUdpFlowLasts && keeps_each_server(elsewhere))
     return true;
   for (const Observation& seen : elsewhere) note_misrouted(seen, story.server, record);
   return false;

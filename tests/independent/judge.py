@@ -1,6 +1,7 @@
 """Judges a record against each promise. It shares nothing with the product's checker."""
 
 import collections
+import itertools
 import math
 from collections.abc import Callable
 
@@ -217,12 +218,12 @@ class Judge:
         return MOST_ADDED_S if wait_s + RESEND_AND_PATH_S <= MOST_ADDED_S else wait_s + MOST_ADDED_S
 
     def has_lapsed(self, attempt: Attempt) -> bool:
-        """Whether it is a UDP flow that had ended when a second server was first handed a datagram."""
+        """Whether it is a UDP flow that had ended each time that another server was first handed a datagram."""
         if len(attempt.visits) < 2 or not self.is_udp(attempt):
             return False
         splits = [event.until for event in self.during(attempt) if event.do in CUTS]
         is_answered = self.groups[attempt.group].get("server_packets_per_s") != 0
-        idle_s = attempt.visits[1].first - max([attempt.visits[0].last, *splits])
+        idle_s = min(new.first - max([old.last, *splits]) for old, new in itertools.pairwise(attempt.visits))
         return not is_answered and idle_s >= UDP_FLOW_S
 
     def one_backend(self, attempt):

@@ -108,20 +108,23 @@ struct UdpFlowsEnd : testing::Test {
   static constexpr Time kStart{1h};
 
   UdpFlowsEnd() {
-    for (const int site : {0, 1}) record.add_host(site, 0, 1);
+    for (const int site : {0, 1, 2}) record.add_host(site, 0, 1);
   }
 
-  uint64_t misrouted_after(Duration idle) const {
+  // Each of these times passes before the next server hears it.
+  uint64_t misrouted_after(auto... idles) const {
     Judge judge(scenario, false);
     Story story{.ending = Ending::kVanished,
                 .is_udp = true,
                 .first_sent = kStart,
                 .established = kStart,
-                .ended = kStart + idle};
-    for (const ServerId server : {0, 1}) {
-      const Observation seen{.server = server, .packets = 1, .at = kStart + idle * server};
+                .ended = (kStart + ... + idles)};
+    Observation seen{.server = 0, .packets = 1, .at = kStart};
+    for (const Duration idle : {Duration{}, Duration{idles}...}) {
+      seen.at += idle;
       add_to_story(story, seen, record);
       judge.check_server(seen, story, record);
+      ++seen.server;
     }
     judge.sentence(story, record);
     return judge.figures()[Count::kMisrouted];
@@ -147,6 +150,11 @@ TEST_F(UdpFlowsEnd, OnceTheirServerHasNeitherHeardNorAnsweredThemForFiveMinutes)
   EXPECT_EQ(misrouted_after(300s), 0U);
   scenario.traffic[0].server_packets_per_s = Distribution::constant(1);
   EXPECT_EQ(misrouted_after(1h), 1U);
+}
+
+TEST_F(UdpFlowsEnd, AndTheTuplesNextFlowNoSooner) {
+  EXPECT_GT(misrouted_after(300s, 299s), 0U);
+  EXPECT_EQ(misrouted_after(300s, 300s), 0U);
 }
 
 TEST_F(UdpFlowsEnd, NotInASplit) {
