@@ -75,7 +75,7 @@ void GateExpiry::visit_due() {
     if (hold.id == HoldId::kNone) continue;
     visit(hold, now);
     visit_at_[table_.record_of(hold)] = VisitTime(now + rest_of(hold, now));
-    if (!hold.ended(now)) continue;
+    if (!hold.ended(now) || (!hold.flow.is_tcp() && view_.has_time_to_take())) continue;
     table_.prefetch_place(node_.hasher.key(hold.flow).hash);
     ended_.push_back(&hold);
   }
@@ -114,6 +114,8 @@ void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
   tell_if_quiet(hold, now);
   count_unsent_error(hold, now);
   hold.renew_if_heard(now);
+  // A restart renews the flows that are lent, which must not be all that have ever played.
+  if (now > std::max(hold.heard_at, hold.udp.replied_at) + kAfterLastPacket) lent_.take_back(hold);
   ended_flows_.end_if_given_up(hold);
   keep_through_split(hold, now);
   count_as_timed_out(hold, ended_flows_.has_timed_out(hold));

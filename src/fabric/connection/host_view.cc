@@ -5,9 +5,9 @@ namespace ff {
 void HostView::tick(bool fresh_view) {
   has_fresh_view_ = fresh_view;
   quorum_in_sight_ = fresh_view ? node_.peers.has_quorum() : far_sites_.are_a_quorum();
-  const Duration step = node_.clocks.awake() - std::exchange(ticked_at_, node_.clocks.awake());
-  if (quorum_in_sight_) quorum_seen_at_ = ticked_at_;
-  if (!quorum_in_sight_) missed_ += step;
+  const Duration step = node_.now() - std::exchange(ticked_at_, node_.now());
+  if (quorum_in_sight_) quorum_seen_at_ = node_.clocks.awake();
+  if (!quorum_in_sight_ || step > kSuspectAfter) missed_ += step;
   if (std::exchange(near_version_, node_.peers.version()) == node_.peers.version()) return;
   const std::shared_ptr<const Seating>& seating = node_.peers.membership()->sites[node_.self.site].seating;
   if (std::exchange(near_seating_, seating) == seating) return;

@@ -15,6 +15,8 @@ class HostView {
 
   void on_view(SiteId site, const msg::View& view) { far_sites_.on_view(site, view); }
   void tick(bool fresh_view);
+  // An agent that does not run sees no quorum.
+  void note_absence_since(Time last_ran) { ticked_at_ = std::min(ticked_at_, last_ran); }
 
   bool quorum_in_sight() const { return quorum_in_sight_; }
   // The home that passes this host's routes and releases on to the other sites.
@@ -22,6 +24,7 @@ class HostView {
   Duration without_quorum_for() const { return node_.clocks.awake() - quorum_seen_at_; }
   // The time with no quorum in sight since the last call. It rounds up, and the next call makes up for that.
   Seconds take_time_without_quorum();
+  bool has_time_to_take() const { return missed_ > 0s; }
 
   void serialize(Archive& archive) { archive(quorum_seen_at_, ticked_at_, missed_); }
 
@@ -38,7 +41,7 @@ class HostView {
   bool has_fresh_view_ = true;
   bool quorum_in_sight_ = false;
   Time quorum_seen_at_ = node_.clocks.awake();
-  Time ticked_at_ = quorum_seen_at_;
+  Time ticked_at_ = node_.now();
   Duration missed_{};
 };
 
