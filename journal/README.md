@@ -156,6 +156,7 @@ Entries from before 0.5.0 use these names:
 - [The script for a returning fixed port stops in its setup (N18)](fixed-port-returns.md) (0.5.1)
 - [Two kinds of successor on the host still got the old players](unseen-successors.md) (0.5.1)
 - [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md) (0.6.0)
+- [A restart takes nothing from a UDP flow's 300 s](idle-time-across-a-restart.md) (0.6.0)
 
 ## Splits and overlapping faults
 

@@ -218,7 +218,7 @@ class Judge:
         return MOST_ADDED_S if wait_s + RESEND_AND_PATH_S <= MOST_ADDED_S else wait_s + MOST_ADDED_S
 
     def has_lapsed(self, attempt: Attempt) -> bool:
-        """Whether it is a UDP flow that had ended each time that another server was first handed a datagram."""
+        """Whether it is a UDP flow that had ended before each change of server."""
         if len(attempt.visits) < 2 or not self.is_udp(attempt):
             return False
         splits = [event.until for event in self.during(attempt) if event.do in CUTS]
