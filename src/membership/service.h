@@ -35,9 +35,9 @@ struct Service {
   // ignore ICMP errors: see journal/udp-games.md.
   std::vector<uint8_t> udp_goodbye;
   // A UDP client that has heard nothing for this long sends no more of that session. With 10 s, a dead host's
-  // tuples open again after 35 to 155 s, in place of 160 to 280 s and a pause. `init` writes 60 s. It is off
-  // without the key, since a wrong value lets an old session reach another server. Set it if clients keep
-  // their port: see journal/udp-games.md and journal/fixed-ports.md.
+  // tuples open again after 35 to 155 s, in place of 300 to 421 s. It is off without the key, since a wrong
+  // value lets an old session reach another server. Set it if clients keep their port: see
+  // journal/udp-games.md and journal/fixed-ports.md.
   std::optional<Duration> udp_timeout;
   // kNearest cut the median wait at connect from 272 to 197 ms between far sites. It is off since a site's
   // loss then resets all of that site's players, of whom 422 of 505 otherwise went on. Choose it if latency
