@@ -1,10 +1,36 @@
 <!-- scripts/write-journal-index makes this page from topics.toml. Edit that. -->
 # The journal
 
-Each entry records one decision: the problem, the options and their figures, wrong guesses, and the choice.
+An entry records a decision: the problem, the options and their figures, wrong guesses, and the choice.
 Entries are not kept up to date, so read the manual for what the product does today.
 The number after an entry is the project's version when it was written.
+
+Start with [the key decisions](#the-key-decisions). [The entries by topic](#entries-by-topic) and
+[the reports of bugs](#reports-of-bugs) are for look-up.
 The [changed tests](test-changes-0.5/) and [reviews](reviews-0.5/) of 0.5.0 have folders of their own.
+
+## The key decisions
+
+1. [Record the flow in a majority before the server sees it](protocol.md) (0.1.0). A quorum of sites records each connection's host before any server sees a packet, which costs a wait at connect and leaves nothing to guess when a site dies.
+2. [The two usual designs, built and drilled beside ours](usual-designs.md) (0.1.0). Hashing on a miss, and copying entries after forwarding, were both built and drilled, and both misrouted packets where the quorum misrouted none.
+3. [Panels: a few sites vote on each shard](panels.md) (0.5.0). A few sites may vote on each shard in place of all, which shortens the wait at connect, and a dark site's votes move to another.
+4. [Choosing the server](choosing-the-server.md) (0.3.0). Votes make any choice of host safe, so nearest placement, address affinity and claimed ports are only policy.
+5. [A moved packet is checked next to its host](moved-packets.md) (0.3.0). A packet that comes to a new forwarder is checked in its host's own site, so it crosses the wide area once and is never delivered on a guess.
+6. [When to nudge](nudge.md) (0.1.0). ICMP errors that start late make a stalled TCP sender resend in time, where early ones missed the deadline on long links.
+7. [Who is alive, without etcd](liveness.md) (0.1.0). Three monitors in each site report who is alive, since an election in etcd can outlast the 2 s in which a reset is due.
+8. [Resetting the right clients, in time](resets.md) (0.1.0). A failing host's silent clients are probed at the first doubt, and their resets are held until the verdict.
+9. [Ending a connection only on a proof](ending-on-proof.md) (0.3.0). One function decides whether to end a connection, and it waits unless it has a named proof.
+10. [A UDP flow that is cut off gets no error](no-guess-in-a-split.md) (0.5.0). A UDP flow that a split cuts off waits, since an ICMP error names only the tuple and could end a flow that the other side serves.
+11. [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md) (0.6.0). A flow ends once its server has neither heard nor answered it for 300 s, which replaced five mechanisms that kept flows for ever.
+12. [A ledger that outlives the forwarder](ledger.md) (0.4.0). A forwarder writes each vote to a mapped file before sending it, so a dead host's connections are still known after every forwarder has crashed ([the file's layout has changed since](ledger-ring-and-buckets.md)).
+13. [Membership in etcd](membership-in-etcd.md) (0.1.0). etcd gives one order to who is registered, seated and retired, with revisions as ids and no leases.
+14. [A forwarder resumes without etcd](resumption.md) (0.6.0). A forwarder that restarts with its ledger and finds no etcd keeps its id and seats, so that to the others it has only paused.
+15. [Planned restarts](planned-restart.md) (0.1.0). A second process gets ready beside the first and takes its sockets, state and id, so a planned restart is only a short pause.
+16. [A flood defence that no middlebox can misread](syn-floods.md) (0.3.0). In a flood a first SYN may get no answer, and its repeat is the proof of a real client, because SYN cookies reset clients that they had told were connected.
+17. [Lanes](lanes.md) (0.3.0). Each forwarder gives new connections to its own slice of the hosts, so that datagrams do not grow as forwarders times hosts.
+18. [Open connections in the kernel](open-connections-in-the-kernel.md) (0.3.0). The kernel carries only calm open connections, from a cache that user space fills and may empty at any time.
+19. [A simulator that can find something](simulator.md) (0.1.0). The product's own state machines run in virtual time from a seed, and planted bugs showed which faults the random runs lacked.
+20. [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0). Each mechanism that only saves time or refusals has a switch for tests, which shows what it gains and that no answer rests on it.
 
 Entries from before 0.5.0 use these names:
 
@@ -17,10 +43,11 @@ Entries from before 0.5.0 use these names:
 | `carry` | `serialize` |
 | caretaker | startup forwarder |
 
-## Opening a connection
+## Entries by topic
 
-**Read first:** [Record the flow in a majority before the server sees it](protocol.md) (0.1.0)
+### Opening a connection
 
+- [Record the flow in a majority before the server sees it](protocol.md) (0.1.0)
 - [A yield undid the round that was about to win](a-yield-undid-the-winner.md) (0.5.0)
 - [Answering every SYN in time](answers-in-time.md) (0.1.0)
 - [Data at a second server](data-at-a-second-server.md) (0.3.0)
@@ -46,10 +73,9 @@ Entries from before 0.5.0 use these names:
 - [A client that meets a full accept queue twice is refused](full-accept-queue.md) (0.5.1)
 - [Beside forged SYNs, a silent client whose last ACK was lost was reset late](lost-last-ack.md) (0.5.1)
 
-## Choosing a server
+### Choosing a server
 
-**Read first:** [Choosing the server](choosing-the-server.md) (0.3.0)
-
+- [Choosing the server](choosing-the-server.md) (0.3.0)
 - [An added backend got players before its check had passed](added-backends.md) (0.4.0)
 - [A move of seats lost address affinity](affinity-and-new-seats.md) (0.4.0)
 - [Choosing hosts and seating shards](hashing.md) (0.1.0)
@@ -60,10 +86,9 @@ Entries from before 0.5.0 use these names:
 - [Far sites, or one lost notice, gave an address two hosts](far-arbiters.md) (0.5.1)
 - [An address's first choice is told to all its homes](shared-choices.md) (0.6.0)
 
-## Carrying connections through a site's loss
+### Carrying connections through a site's loss
 
-**Read first:** [A moved packet is checked next to its host](moved-packets.md) (0.3.0)
-
+- [A moved packet is checked next to its host](moved-packets.md) (0.3.0)
 - [One lagging site delayed every moved connection there](lagging-site.md) (0.5.0)
 - [Late connections: the timer moves into the hold](late-connections.md) (0.5.0)
 - [Why young connections are late on long links](loss-probes.md) (0.3.0)
@@ -79,10 +104,9 @@ Entries from before 0.5.0 use these names:
 - [A far exit's death makes TCP late](far-exits.md) (0.5.1)
 - [Two failed attempts at a nudge that sets no error](nudge-without-an-error.md) (0.5.1)
 
-## Resetting a dead host's clients
+### Resetting a dead host's clients
 
-**Read first:** [Resetting the right clients, in time](resets.md) (0.1.0)
-
+- [Resetting the right clients, in time](resets.md) (0.1.0)
 - [Three conclusions that rested on an absence](absence-is-no-evidence.md) (0.5.0)
 - [A storm that does not feed itself](bounded-storm.md) (0.5.0)
 - [A forgotten host's tuples were only in memory](closed-tuples.md) (0.4.0)
@@ -117,10 +141,9 @@ Entries from before 0.5.0 use these names:
 - [With every forwarder restarted and no etcd, a dead host's clients hung](stuck-clients.md) (0.5.1)
 - [A restored table left silent clients waiting](restored-table-silent-clients.md) (0.5.1)
 
-## UDP flows
+### UDP flows
 
-**Read first:** [Telling UDP games that their server is gone](udp-games.md) (0.3.0)
-
+- [Telling UDP games that their server is gone](udp-games.md) (0.3.0)
 - [An error answers a packet, and no stay is assumed](answering-a-packet.md) (0.3.0)
 - [A bar before a UDP flow's refusal](bars.md) (0.2.0)
 - [Two brief restarts of a server ended its UDP flow](brief-closures.md) (0.4.0)
@@ -158,10 +181,9 @@ Entries from before 0.5.0 use these names:
 - [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md) (0.6.0)
 - [A restart takes nothing from a UDP flow's 300 s](idle-time-across-a-restart.md) (0.6.0)
 
-## Splits and overlapping faults
+### Splits and overlapping faults
 
-**Read first:** [A UDP flow that is cut off gets no error](no-guess-in-a-split.md) (0.5.0)
-
+- [A UDP flow that is cut off gets no error](no-guess-in-a-split.md) (0.5.0)
 - [A dark site, and then a second fault](dark-site-and-a-second-fault.md) (0.3.0)
 - [Even splits](even-split.md) (0.1.0)
 - [Ninety seconds with no quorum](fence-without-a-quorum.md) (0.4.0)
@@ -188,10 +210,9 @@ Entries from before 0.5.0 use these names:
 - [One replaced home knew, and did not tell the others](past-quorum-passes-on.md) (0.5.1)
 - [Tries at the refusals and late answers of one fault](tries-at-one-fault-misses.md) (0.5.1)
 
-## Who is alive, and by which path
+### Who is alive, and by which path
 
-**Read first:** [Who is alive, without etcd](liveness.md) (0.1.0)
-
+- [Who is alive, without etcd](liveness.md) (0.1.0)
 - [A host whose site had no forwarder went by its last view](a-host-with-an-old-view.md) (0.4.0)
 - [A site's new monitors undid its hosts' verdict](a-verdict-undone.md) (0.4.0)
 - [Nodes and sites that cannot hear](both-directions.md) (0.4.0)
@@ -219,10 +240,9 @@ Entries from before 0.5.0 use these names:
 - [A stalled agent's players were reset with its site's forwarders](stall-without-a-forwarder.md) (0.5.1)
 - [A host stayed with an exit that was seconds behind](lagging-exit.md) (0.5.1)
 
-## Overload and floods
+### Overload and floods
 
-**Read first:** [A site loss at peak load](overload.md) (0.1.0)
-
+- [A site loss at peak load](overload.md) (0.1.0)
 - [Refusals long after a flood that ran through a failure](a-flood-through-a-failure.md) (0.4.0)
 - [An ACK flood while a home is down](ack-flood.md) (0.2.0)
 - [Twelve times capacity](admission-window.md) (0.3.0)
@@ -260,10 +280,9 @@ Entries from before 0.5.0 use these names:
 - [Five old misses under load](old-misses-under-load.md) (0.5.1)
 - [A starved node kept its duties](relief.md) (0.5.1)
 
-## Restarts and recovery
+### Restarts and recovery
 
-**Read first:** [Resuming after every forwarder, or an agent, restarts](recovery.md) (0.1.0)
-
+- [Resuming after every forwarder, or an agent, restarts](recovery.md) (0.1.0)
 - [An agent that moved while etcd was down lost its players](a-move-without-etcd.md) (0.4.0)
 - [A restored hold of a flow that had ended](a-restored-hold.md) (0.5.0)
 - [A table whose agent was away for 15 s](absent-agents-table.md) (0.5.0)
@@ -315,10 +334,9 @@ Entries from before 0.5.0 use these names:
 - [Sending unknown UDP flows to the host whose table is in doubt](unknown-flows-to-the-doubted-host.md) (0.5.1)
 - [Voting before the hosts' lists are in](voting-during-a-rebuild.md) (0.5.1)
 
-## Handovers and upgrades
+### Handovers and upgrades
 
-**Read first:** [One wire version for 0.6.0, and no code for older programs](upgrade-to-0.6.md) (0.6.0)
-
+- [One wire version for 0.6.0, and no code for older programs](upgrade-to-0.6.md) (0.6.0)
 - [The upgrade from 0.4.0](upgrade-to-0.5.md) (0.5.0)
 - [A handover that was called off left its backends in etcd](called-off-handovers.md) (0.4.0)
 - [A successor that failed did harm](failed-successors.md) (0.3.0)
@@ -344,10 +362,9 @@ Entries from before 0.5.0 use these names:
 - [The upgrade cut off UDP players who had come before their claim](upgrade-cut-off-early-players.md) (0.5.1)
 - [Two fixes broke the upgrade from 0.5.0](released-layouts.md) (0.5.1)
 
-## Membership and etcd
+### Membership and etcd
 
-**Read first:** [Membership in etcd](membership-in-etcd.md) (0.1.0)
-
+- [Membership in etcd](membership-in-etcd.md) (0.1.0)
 - [A forwarder with an old file added a removed service back](a-removed-service.md) (0.4.0)
 - [etcd admitted nodes that could not talk to the fabric](admission.md) (0.3.0)
 - [A restored etcd gave a new host an id that was taken](an-id-given-twice.md) (0.4.0)
@@ -371,10 +388,9 @@ Entries from before 0.5.0 use these names:
 - [A running copy of etcd confirmed claims and commands](copy-of-etcd.md) (0.5.1)
 - [Rebuilds of etcd that did not hold](rebuilds-that-did-not-hold.md) (0.5.1)
 
-## Claims and Kubernetes
+### Claims and Kubernetes
 
-**Read first:** [A claim's answer, and a claim's end](claims-take-effect.md) (0.5.0)
-
+- [A claim's answer, and a claim's end](claims-take-effect.md) (0.5.0)
 - [A trial with Agones](agones.md) (0.5.0)
 - [A claim outlived its process, or lapsed under it](claims-and-processes.md) (0.4.0)
 - [Claims no longer use up nodes' ids](claims-and-revisions.md) (0.3.0)
@@ -422,10 +438,9 @@ Entries from before 0.5.0 use these names:
 - [A drained backend takes no new claims](claims-in-a-drain.md) (0.6.0)
 - [Claims that wait are written together](claims-in-bursts.md) (0.6.0)
 
-## The kernel path and routers
+### The kernel path and routers
 
-**Read first:** [Real packets: TUN devices, policy rules and BIRD](kernel-datapath.md) (0.1.0)
-
+- [Real packets: TUN devices, policy rules and BIRD](kernel-datapath.md) (0.1.0)
 - [Asking BIRD whether a route is exported](asking-bird.md) (0.5.0)
 - [A forwarder whose firewall dropped players stayed announced](forwarders-firewall.md) (0.3.0)
 - [A forwarder that was frozen as a whole stayed announced](frozen-with-its-keeper.md) (0.3.0)
@@ -442,10 +457,9 @@ Entries from before 0.5.0 use these names:
 - [A host did not notice the death of its only exit](own-exit-dies.md) (0.5.1)
 - [A narrow member of an ECMP group kept losing long packets](narrow-tunnel-ports.md) (0.5.1)
 
-## The game host's network
+### The game host's network
 
-**Read first:** [Any forwarder is a host's last exit](any-exit.md) (0.6.0)
-
+- [Any forwarder is a host's last exit](any-exit.md) (0.6.0)
 - [The agent maps ports itself, and no longer repairs the host's NAT](targets.md) (0.5.0)
 - [The players of a removed address got no reset](a-removed-address.md) (0.4.0)
 - [A flush of the host's NAT changed a container's players' ports](flushed-nat.md) (0.4.0), superseded by [The agent maps ports itself, and no longer repairs the host's NAT](targets.md)
@@ -511,10 +525,9 @@ Entries from before 0.5.0 use these names:
 - [TCP players hung behind a source check that no probe finds](unheard-syn-acks.md) (0.5.1)
 - [A reply came from a mapped port's target](unnoticed-shaper.md) (0.5.1)
 
-## Operating a fabric
+### Operating a fabric
 
-**Read first:** [Guards that let a command through without evidence](guards-without-evidence.md) (0.3.0)
-
+- [Guards that let a command through without evidence](guards-without-evidence.md) (0.3.0)
 - [Two setups that could not work, and a default that shut players out](clashes-at-a-start.md) (0.5.0)
 - [Forwarders that took no players counted as a way in](closed-ways-in.md) (0.4.0)
 - [A dark name server held up an agent's stop](dark-name-server.md) (0.4.0)
@@ -562,10 +575,9 @@ Entries from before 0.5.0 use these names:
 - [A renamed service's old flows ended at a handover, or moved to the new game](superseded-backends.md) (0.5.1)
 - [What `status` and the guards did not see](unseen-by-status.md) (0.5.1)
 
-## Security
+### Security
 
-**Read first:** [Safe by default](safe-defaults.md) (0.3.0)
-
+- [Safe by default](safe-defaults.md) (0.3.0)
 - [Another user could take an absent node's admin port](admin-port-strangers.md) (0.3.0)
 - [`certificates` never renewed the authority, and claims could fill etcd](authority-never-renewed.md) (0.3.0)
 - [A container could read the key from the handover socket](handover-strangers.md) (0.3.0)
@@ -588,10 +600,9 @@ Entries from before 0.5.0 use these names:
 - [Forged SYNs drew a minute of probes](probes-of-forged-syns.md) (0.5.1)
 - [A replay of a startup forwarder's datagram doubles nothing](replayed-passed-packets.md) (0.5.1)
 
-## Speed and memory
+### Speed and memory
 
-**Read first:** [The figures of 0.5.0](figures-0.5.md) (0.5.0)
-
+- [The figures of 0.5.0](figures-0.5.md) (0.5.0)
 - [What limits the connections a core](capacity.md) (0.1.0)
 - [What an agent costs](agent-cost.md) (0.5.0)
 - [The baseline](baseline.md) (0.1.0)
@@ -615,10 +626,9 @@ Entries from before 0.5.0 use these names:
 - [The benchmark counted echoes as changed packets](benchmark-counts.md) (0.5.1)
 - [What the fixes of 0.5.1 cost in speed](cost-of-0.5.1.md) (0.5.1)
 
-## Runs at scale
+### Runs at scale
 
-**Read first:** [Running Kestrel whole](kestrel-whole.md) (0.5.0)
-
+- [Running Kestrel whole](kestrel-whole.md) (0.5.0)
 - [A column of all sites on each machine](columns.md) (0.5.0)
 - [Large runs on few machines](few-machines.md) (0.3.0)
 - [One drill on many machines](many-machines.md) (0.1.0)
@@ -630,10 +640,9 @@ Entries from before 0.5.0 use these names:
 - [The soak](soak.md) (0.1.0)
 - [What the soak left behind](soak-traced.md) (0.1.0)
 
-## The drill and the simulator
+### The drill and the simulator
 
-**Read first:** [A simulator that can find something](simulator.md) (0.1.0)
-
+- [A simulator that can find something](simulator.md) (0.1.0)
 - [A census of mixed faults, and what it showed about the checker](census.md) (0.1.0)
 - [The emulated TCP's timeouts and window](emulated-tcp-timeouts.md) (0.3.0)
 - [A drill with an excused miss is not held](excused-is-not-held.md) (0.5.0)
@@ -658,10 +667,9 @@ Entries from before 0.5.0 use these names:
 - [Random runs with exits in only some sites](subsets-of-exits.md) (0.5.1)
 - [Drills in slow motion](slow-motion.md) (0.6.0)
 
-## Tests, reviews and the build
+### Tests, reviews and the build
 
-**Read first:** [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)
-
+- [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)
 - [Did the tests get easier?](test-changes.md) (0.2.0)
 - [A known issue could hide a regression, and a broken test could pass for one](bounded-known-issues.md) (0.4.0)
 - [A shorter CI, and two cores](ci-time.md) (0.3.0)
@@ -685,3 +693,5 @@ Entries from before 0.5.0 use these names:
 - [A test of the agent's repairs failed by chance](flushed-rules-by-chance.md) (0.5.1)
 - [The trial of limits refused its own ordinary players](trial-of-limits.md) (0.5.1)
 - [CI's drills hold the promises' own limits](strict-drills.md) (0.6.0)
+
+## Reports of bugs
