@@ -48,70 +48,36 @@ Entries from before 0.5.0 use these names:
 ### Opening a connection
 
 - [Record the flow in a majority before the server sees it](protocol.md) (0.1.0)
-- [A yield undid the round that was about to win](a-yield-undid-the-winner.md) (0.5.0)
 - [Answering every SYN in time](answers-in-time.md) (0.1.0)
-- [Data at a second server](data-at-a-second-server.md) (0.3.0)
-- [Two TCP options that the fabric misread](ecn-and-fast-open.md) (0.3.0)
 - [Clients that keep their port](fixed-ports.md) (0.3.0)
-- [A lost offer, and an admission that comes twice](lost-offers.md) (0.4.0)
 - [Making the Spin model small enough to run on every commit](model.md) (0.1.0)
 - [Panels: a few sites vote on each shard](panels.md) (0.5.0)
-- [A refusal just after a split had ended](refused-after-a-split.md) (0.5.0)
-- [A reset on a reused tuple](reused-tuples.md) (0.1.0)
-- [A far client's second SYN was refused late](second-syn-in-a-lag.md) (0.4.0)
-- [A round that switched to a stale rival](stale-rival.md) (0.1.0)
-- [Refusals in a calm: stale votes](stale-votes.md) (0.2.0)
-- [A SYN that is left for its repeat twice](syns-left-twice.md) (0.4.0)
-- [Two rounds that tie refused their client](ties.md) (0.4.0)
-- [A reused port hung on its server's TIME_WAIT](time-wait.md) (0.4.0)
 - [The two usual designs, built and drilled beside ours](usual-designs.md) (0.1.0)
 - [The wait at connect](wait-at-connect.md) (0.1.0)
-- [A Fast Open request was read twice](fast-open-twice.md) (0.5.1)
-- [A reused port needed a third SYN beside a lagging site](reused-port-beside-a-lag.md) (0.5.1)
-- [A late SYN of an aborted connection reached a second server](syn-after-an-abort.md) (0.5.1)
-- [A home that is reached through a far site refused UDP flows](far-home.md) (0.5.1)
 - [A client that meets a full accept queue twice is refused](full-accept-queue.md) (0.5.1)
-- [Beside forged SYNs, a silent client whose last ACK was lost was reset late](lost-last-ack.md) (0.5.1)
 
 ### Choosing a server
 
 - [Choosing the server](choosing-the-server.md) (0.3.0)
-- [An added backend got players before its check had passed](added-backends.md) (0.4.0)
-- [A move of seats lost address affinity](affinity-and-new-seats.md) (0.4.0)
 - [Choosing hosts and seating shards](hashing.md) (0.1.0)
 - [A datagram names its server](server-ids.md) (0.5.0)
-- [A restart gave a failing backend new connections](spells-at-a-restart.md) (0.4.0)
-- [A backend of weight 0 kept a client with a fixed port for ever](weight-0-and-fixed-ports.md) (0.4.0)
-- [Nearest placement gave one address two hosts](first-choices.md) (0.5.1)
-- [Far sites, or one lost notice, gave an address two hosts](far-arbiters.md) (0.5.1)
 - [An address's first choice is told to all its homes](shared-choices.md) (0.6.0)
 
 ### Carrying connections through a site's loss
 
 - [A moved packet is checked next to its host](moved-packets.md) (0.3.0)
-- [One lagging site delayed every moved connection there](lagging-site.md) (0.5.0)
 - [Late connections: the timer moves into the hold](late-connections.md) (0.5.0)
 - [Why young connections are late on long links](loss-probes.md) (0.3.0)
-- [A moved packet's way that loses everything](lost-ways.md) (0.4.0)
 - [When to nudge](nudge.md) (0.1.0)
 - [The nudge on long links](nudge-on-long-links.md) (0.1.0)
-- [Wrong ACKs and ICMP errors at an ingress](odd-packets-at-an-ingress.md) (0.4.0)
-- [A window that reopens in a gap](shut-windows.md) (0.4.0)
 - [What a slow handshake costs later](slow-handshakes.md) (0.3.0)
 - [Doubting a stale route](stale-routes.md) (0.2.0)
-- [Live packets at a wrong host's gate](strays.md) (0.3.0)
-- [Packets that moved a gate's numbers](unverified-packets.md) (0.3.0)
-- [A far exit's death makes TCP late](far-exits.md) (0.5.1)
-- [Two failed attempts at a nudge that sets no error](nudge-without-an-error.md) (0.5.1)
 
 ### Resetting a dead host's clients
 
 - [Resetting the right clients, in time](resets.md) (0.1.0)
 - [Three conclusions that rested on an absence](absence-is-no-evidence.md) (0.5.0)
 - [A storm that does not feed itself](bounded-storm.md) (0.5.0)
-- [A forgotten host's tuples were only in memory](closed-tuples.md) (0.4.0)
-- [A RST's copy hung the player's next connection](copies-of-a-rst.md) (0.3.0)
-- [A dead host's UDP client was counted twice](counted-twice.md) (0.4.0)
 - [Votes that no longer turn players away](dead-hosts-tuples.md) (0.3.0)
 - [Leaving a dead host's votes with an agent](deposits.md) (0.3.0)
 - [Ending a connection only on a proof](ending-on-proof.md) (0.3.0)
@@ -120,64 +86,20 @@ Entries from before 0.5.0 use these names:
 - [Crashes in quick succession lost a dead host's deposits](heirs.md) (0.4.0)
 - [A host is not forgotten while its UDP clients send](lapsed-hosts.md) (0.5.0), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
 - [Late resets that are left](late-resets-left.md) (0.4.0)
-- [A dead host's RST is repeated later again](later-resets.md) (0.5.0)
 - [The storm after a site's loss, and slow routers](lighter-storm.md) (0.5.0)
-- [Refusals for 280 s after a death beside lost homes](long-refusals.md) (0.4.0)
 - [What a lost connection costs](lost-connections.md) (0.3.0), superseded by [The storm after a site's loss, and slow routers](lighter-storm.md)
-- [A Multipath TCP program heard of its reset only after a minute](multipath-tcp.md) (0.4.0)
-- [A verdict reset a TCP client on a packet of seconds ago](old-packets-reset-nobody.md) (0.3.0)
-- [Resets on old or partial evidence](partial-evidence.md) (0.4.0)
-- [Two quiet clients that the gate lost](quiet-clients.md) (0.4.0)
-- [A late refusal when seats moved just before a verdict](seats-move-before-a-verdict.md) (0.4.0)
-- [A dead host's silent clients hung when forwarders restarted](silent-clients-through-restarts.md) (0.4.0)
-- [A gate's own reset counted as a stray](strays-after-a-reset.md) (0.4.0)
-- [A probe reset clients that waited on a SYN cookie](syn-cookies.md) (0.4.0)
 - [Clients that an ingress cannot see](unseen-clients.md) (0.3.0)
 - [Why a dead host is waited for](waiting-for-dead-hosts.md) (0.1.0)
-- [A silent client with 0 in its window was never reset](probe-at-zero.md) (0.5.1)
-- [A NAT dropped the probes of a lost site's youngest clients](probe-behind-a-nat.md) (0.5.1)
-- [A slow forwarder forgot to tell silent UDP clients](slow-forwarders-errors.md) (0.5.1)
-- [A silent client that missed its RST after a quick reboot hung](probe-after-a-reboot.md) (0.5.1)
-- [With every forwarder restarted and no etcd, a dead host's clients hung](stuck-clients.md) (0.5.1)
-- [A restored table left silent clients waiting](restored-table-silent-clients.md) (0.5.1)
 
 ### UDP flows
 
 - [Telling UDP games that their server is gone](udp-games.md) (0.3.0)
 - [An error answers a packet, and no stay is assumed](answering-a-packet.md) (0.3.0)
 - [A bar before a UDP flow's refusal](bars.md) (0.2.0)
-- [Two brief restarts of a server ended its UDP flow](brief-closures.md) (0.4.0)
-- [The news of quiet flows came in bursts](bursts-of-quiet-flows.md) (0.4.0)
-- [Ended UDP flows shut out TCP](ended-udp-flows.md) (0.4.0)
-- [A UDP port's next flow met the last one's error](errors-on-their-way.md) (0.4.0)
-- [A first datagram came twice after a forwarder's pause](first-datagram-twice.md) (0.4.0), superseded by [A datagram arrives once, by its name](named-datagrams.md)
-- [A UDP flow that was given to a dead host was forgotten](flows-given-to-a-dead-host.md) (0.3.0)
-- [An agent that was started late ended other hosts' UDP flows](late-agents-errors.md) (0.4.0)
-- [A new UDP flow was taken for late copies of its port's last one](late-copies.md) (0.4.0)
-- [A datagram came twice at a new ingress](moved-datagrams-twice.md) (0.4.0), superseded by [A datagram arrives once, by its name](named-datagrams.md)
 - [A datagram arrives once, by its name](named-datagrams.md) (0.5.0)
-- [An ICMP error that nobody asked for ended a flow that was being served](no-unasked-error.md) (0.3.0)
-- [UDP flows that go one way, and audits of ended ones](one-way-flows.md) (0.4.0)
 - [One way to refuse a UDP flow](one-way-to-refuse.md) (0.1.0)
 - [A UDP flow keeps its order across the kernel and user space](order-across-paths.md) (0.5.0)
-- [A site's loss after UDP churn made the live flows' resets late](resets-after-udp-churn.md) (0.4.0)
 - [The host sends a UDP flow's refusal](the-host-refuses.md) (0.2.0)
-- [A blocked network's flood gave its other players a second server](blocked-flows-expired.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
-- [A client that the router left at a cut-off site reached a second server](client-at-a-silent-site.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
-- [A client that ignored its errors reached a second server](closed-port-moved-its-clients.md) (0.5.1)
-- [A datagram came twice across a relay's restart](copies-across-a-relays-restart.md) (0.5.1)
-- [With threads, short datagrams overtook fragmented ones](fragments-and-threads.md) (0.5.1)
-- [A short reply overtook a long one at an exit](long-replies-by-forwarder.md) (0.5.1)
-- [New datagrams overtook old ones after an agent's pause](order-after-a-pause.md) (0.5.1)
-- [A phone that moved while its agent restarted was told that its server was gone](phones-and-absent-agents.md) (0.5.1)
-- [A datagram ended with another player's bytes](stale-fragments.md) (0.5.1)
-- [One dark site shut out every new UDP player](shed-flows.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
-- [Long datagrams from a slow uplink were overtaken](fragments-from-slow-uplinks.md) (0.5.1)
-- [A UDP server's successor on the host got its players](successor-on-the-host.md) (0.5.1)
-- [A wildcard UDP server never learnt an IPv4 path's MTU](udp-path-mtu.md) (0.5.1)
-- [Ended UDP flows filled the forwarders beside a dark site](forgotten-flows.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
-- [The script for a returning fixed port stops in its setup (N18)](fixed-port-returns.md) (0.5.1)
-- [Two kinds of successor on the host still got the old players](unseen-successors.md) (0.5.1)
 - [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md) (0.6.0)
 - [A restart takes nothing from a UDP flow's 300 s](idle-time-across-a-restart.md) (0.6.0)
 
@@ -186,149 +108,62 @@ Entries from before 0.5.0 use these names:
 - [A UDP flow that is cut off gets no error](no-guess-in-a-split.md) (0.5.0)
 - [A dark site, and then a second fault](dark-site-and-a-second-fault.md) (0.3.0)
 - [Even splits](even-split.md) (0.1.0)
-- [Ninety seconds with no quorum](fence-without-a-quorum.md) (0.4.0)
-- [The agent's probe took the answer that the ingress needed](half-open-probes-in-a-split.md) (0.3.0)
-- [A late answer is no sign of a recent absence](late-answers-in-a-split.md) (0.4.0)
-- [A long even split sent UDP flows to a second server](long-splits.md) (0.4.0)
-- [New UDP flows hung with no majority, beside a site with no forwarder](no-majority-beside-live-hosts.md) (0.4.0)
 - [Resets when faults overlap](overlapping-faults.md) (0.1.0)
 - [A site loss beside another fault, traced](overlaps-traced.md) (0.2.0)
-- [A slow UDP client across a split got its error late, or never](packets-that-end-a-sleep.md) (0.3.0)
-- [Reordering put off the resets in a split](reordering-in-a-split.md) (0.4.0)
-- [A host that was retired behind a cut shared its tuples](retired-behind-a-cut.md) (0.4.0)
-- [A UDP flow whose route was lost in a cut was ended at the verdict](route-lost-in-a-cut.md) (0.5.0)
 - [Answering a new UDP flow that meets a cut](second-tries.md) (0.3.0)
 - [A stay rests on what the client's packets show](seen-stays.md) (0.3.0), superseded by [A UDP flow that is cut off gets no error](no-guess-in-a-split.md)
 - [A site that has sent its clients away knows that they may have left](sent-away.md) (0.4.0)
 - [A cut-off site that serves its own players](short-cuts.md) (0.5.0)
 - [Two faults at once](two-faults.md) (0.1.0)
-- [Two of six sites are cut off together](two-sites-cut-off.md) (0.5.0)
 - [Trying to keep a lone site's hosts running](fence-without-a-clock.md) (0.5.1)
 - [Keeping hosts running while forwarders wait for etcd](reprieves.md) (0.6.0)
 - [A forwarder resumes without etcd](resumption.md) (0.6.0)
 - [Letting the gate reset in a split: built, and not kept](the-gate-decides.md) (0.5.1)
-- [One replaced home knew, and did not tell the others](past-quorum-passes-on.md) (0.5.1)
 - [Tries at the refusals and late answers of one fault](tries-at-one-fault-misses.md) (0.5.1)
 
 ### Who is alive, and by which path
 
 - [Who is alive, without etcd](liveness.md) (0.1.0)
-- [A host whose site had no forwarder went by its last view](a-host-with-an-old-view.md) (0.4.0)
-- [A site's new monitors undid its hosts' verdict](a-verdict-undone.md) (0.4.0)
 - [Nodes and sites that cannot hear](both-directions.md) (0.4.0)
 - [Going round a broken path](broken-paths.md) (0.3.0)
 - [Checks of paths kept a machine congested](congested-nodes.md) (0.5.0)
-- [Sites whose first forwarders are dead](dead-racks.md) (0.4.0)
-- [A doubt that became a death](doubt-is-no-death.md) (0.4.0)
-- [A forwarder that loses its own site](forwarder-cut-from-its-site.md) (0.4.0)
 - [A stalled agent is not a dead host](kernel-echo.md) (0.5.0)
 - [Lanes](lanes.md) (0.3.0)
-- [Late or refused under one fault](lanes-and-thin-paths.md) (0.4.0)
-- [Views of thousands of hosts](long-views.md) (0.4.0)
 - [Ways through several sites](long-ways.md) (0.4.0)
-- [A host that loses most of what it is sent](lossy-host.md) (0.4.0)
 - [Lossy links, by the receiver's report](lossy-links.md) (0.5.0)
-- [One lossy path inside a site is never gone round](lossy-path.md) (0.4.0), superseded by [Lossy links, by the receiver's report](lossy-links.md)
-- [Links that are narrow or slow](narrow-and-slow-links.md) (0.4.0)
-- [A node whose two networks fail in opposite directions](one-way-paths.md) (0.4.0)
 - [A host that others vouch for, and that no way leads to](vouched-but-out-of-reach.md) (0.6.0)
 - [Stalls that moved routes and multiplied work](short-stalls.md) (0.5.0)
-- [Starved nodes that were never heard](stuttering-monitors.md) (0.4.0)
-- [Tunnels that never arrived were used for ever](unheard-tunnels.md) (0.3.0)
-- [A growing queue made all sites seem dead](late-reports.md) (0.5.1)
-- [One slow monitor hid a death](one-slow-monitor.md) (0.5.1)
-- [A stalled agent's players were reset with its site's forwarders](stall-without-a-forwarder.md) (0.5.1)
-- [A host stayed with an exit that was seconds behind](lagging-exit.md) (0.5.1)
 
 ### Overload and floods
 
 - [A site loss at peak load](overload.md) (0.1.0)
-- [Refusals long after a flood that ran through a failure](a-flood-through-a-failure.md) (0.4.0)
-- [An ACK flood while a home is down](ack-flood.md) (0.2.0)
 - [Twelve times capacity](admission-window.md) (0.3.0)
 - [An agent that is behind](agent-overload.md) (0.1.0)
 - [Clients who were refused, or late, under load](busy-refusals.md) (0.1.0)
 - [Familiar networks](familiar-networks.md) (0.3.0)
-- [A refusal after a flood and a failure](last-chances-at-the-gate.md) (0.4.0)
 - [One noisy address](limits-and-blocks.md) (0.5.0)
 - [A flood that repeats its SYNs](repeated-syns.md) (0.4.0)
 - [Shedding floods](shedding-floods.md) (0.5.0)
-- [An overloaded agent took its own losses for a firewall](silence-in-an-overload.md) (0.5.0)
 - [Stalls that refused new players](stalls-and-new-players.md) (0.5.0)
 - [A starved fleet](starvation.md) (0.3.0)
 - [A flood defence that no middlebox can misread](syn-floods.md) (0.3.0)
 - [Three times capacity, and the refusals after a site's loss](three-times-capacity.md) (0.5.0)
-- [A burst of UDP flows that stopped all opening](udp-bursts.md) (0.4.0)
-- [A fabric with few hosts refused players while half empty](capacity-and-few-hosts.md) (0.5.1)
-- [One small site made every site refuse players](capacity-of-the-smallest-site.md) (0.5.1)
-- [A UDP flood made its own networks familiar](flood-became-familiar.md) (0.5.1)
-- [A full table made open connections late](late-beside-a-full-table.md) (0.5.1)
-- [In a flood, a lost site's players counted as strangers](lost-sites-networks.md) (0.5.1)
-- [A long UDP flood made a forwarder forget its players' networks](networks-forgotten-in-a-flood.md) (0.5.1)
-- [A flood filled the smallest site](flood-and-a-small-site.md) (0.5.1)
-- [A flood that sends each datagram twice fills the tables](forged-udp-flows.md) (0.5.1)
-- [An IPv6 flood passed for known IPv4 networks](ipv6-flood-passes-for-known.md) (0.5.1)
-- [Floods in pulses, and floods that pass the challenge](pulses-and-answered-challenges.md) (0.5.1)
-- [TCP stayed frozen after its agent had been starved](stale-queue.md) (0.5.1)
 - [The soak with one starved node at a time](starved-soak.md) (0.5.1)
-- [In a flood, a client behind a pool of addresses hung](address-pools.md) (0.5.1)
-- [Proposals were repeated into congested links](blind-resends.md) (0.5.1)
-- [With three copies, a host's index was crowded](crowded-hold-index.md) (0.5.1)
-- [Healthy forwarders buried a starved one in a flood's rounds](flood-and-a-swamped-site.md) (0.5.1)
-- [Forwarders beside a UDP flood, or restarted in it, took players for strangers](networks-beside-a-flood.md) (0.5.1)
-- [Nudges kept a busy agent overloaded](nudges-fed-an-overload.md) (0.5.1)
 - [Five old misses under load](old-misses-under-load.md) (0.5.1)
 - [A starved node kept its duties](relief.md) (0.5.1)
 
 ### Restarts and recovery
 
 - [Resuming after every forwarder, or an agent, restarts](recovery.md) (0.1.0)
-- [An agent that moved while etcd was down lost its players](a-move-without-etcd.md) (0.4.0)
-- [A restored hold of a flow that had ended](a-restored-hold.md) (0.5.0)
-- [A table whose agent was away for 15 s](absent-agents-table.md) (0.5.0)
 - [Serving before etcd answers](caretaker.md) (0.2.0)
 - [When every forwarder is killed, again](every-forwarder.md) (0.2.0)
-- [An agent with a large table could not restart in time](large-table-restarts.md) (0.4.0)
-- [The last wrong answers from an older table](last-older-tables.md) (0.5.0)
 - [A ledger that outlives the forwarder](ledger.md) (0.4.0), superseded by [What a connection costs its homes](ledger-ring-and-buckets.md)
-- [Thirty container networks made a restart too slow](links-at-an-exit.md) (0.4.0)
-- [Datagrams lost as a forwarder stops or starts](lost-datagram-at-return.md) (0.3.0)
-- [With every forwarder killed and no etcd, nobody was answered](no-forwarder-and-no-etcd.md) (0.4.0)
 - [Filling a new home from one witness](one-witness.md) (0.1.0)
-- [An agent's start waited for the verifier](parallel-verification.md) (0.5.0)
-- [A server's RST was lost in its agent's restart](resets-in-an-agents-absence.md) (0.4.0)
-- [A forwarder restarts beside a dark site](restart-beside-a-dark-site.md) (0.4.0)
 - [Late connections when every forwarder restarts](restarts-together.md) (0.4.0)
 - [Refusing the flows that a restored table may have lost](restored-tables.md) (0.5.0)
-- [Why a catch-up took 1.9 s](slow-catch-up.md) (0.1.0)
-- [A startup forwarder's wrong ways](startup-forwarders-ways.md) (0.4.0)
-- [One replayed datagram stopped a starting forwarder](startup-replay.md) (0.3.0)
-- [Ways to lose a host's players or claims through state_dir](state-dir-faults.md) (0.4.0)
-- [Waits that began again with the forwarders](stewards-waits.md) (0.4.0)
 - [The table leaves the disk, and a move outlives its agent](table-in-memory.md) (0.5.0)
 - [A table that must stay on a disk is written by another thread](table-on-a-disk.md) (0.5.0)
 - [A copied table took its original's place](table-owner.md) (0.3.0)
-- [A restart read every witness on the machine](witnesses-at-a-restart.md) (0.4.0)
-- [An agent with no witness ended its UDP flows after 15 s away](absence-without-a-witness.md) (0.5.1)
-- [A backup that had the witness too was trusted](backup-with-its-witness.md) (0.5.1)
-- [Deposits came back with ballots from the future](ballots-from-the-future.md) (0.5.1)
-- [Clearing `/dev/shm` made the next restart reset everybody](cleared-shared-memory.md) (0.5.1)
-- [A damaged ledger read as whole](damaged-ledger.md) (0.5.1)
-- [A forwarder that restarted without etcd sent on no replies](exits-without-etcd.md) (0.5.1)
-- [Forwarders that had all restarted without etcd dropped every fragmented datagram](fragments-without-etcd.md) (0.5.1)
-- [In a fabric that had grown from one site, restarts without etcd reset a host's players](grown-fabric-without-etcd.md) (0.5.1)
-- [A forwarder on btrfs or ZFS kept no ledger](ledger-on-btrfs.md) (0.5.1)
-- [An older table was trusted after 200 ms of silence](older-table-after-silence.md) (0.5.1)
-- [A past quorum reset live connections](past-quorum.md) (0.5.1)
-- [A rolled-back move of `state_dir` was trusted](rolled-back-move.md) (0.5.1)
-- [Three slips in the agent's files](table-saved-out-of-turn.md) (0.5.1)
-- [Votes of ended connections stayed for over 25 minutes](votes-that-stayed.md) (0.5.1)
-- [A node's copies of etcd stayed old after a full disk](copies-after-a-full-disk.md) (0.5.1)
-- [A restored state_dir sent players to an earlier match](restored-server-files.md) (0.5.1)
-- [A restart lost a connection's mark](mark-lost-in-a-restart.md) (0.5.1)
-- [An agent's own start uses up much of the second](agents-own-start.md) (0.5.1)
-- [Without etcd, fragments were sent to meet at a dead forwarder](meeting-places.md) (0.5.1)
-- [A forwarder whose wall clock had stepped back was not heard without etcd](outdated-numbers.md) (0.5.1)
 - [Leaving the table on its disk, so that clearing `/dev/shm` cannot lose it](table-stays-on-its-disk.md) (0.5.1)
 - [A moved table prefers `/run`](table-in-run.md) (0.6.0)
 - [Sending unknown UDP flows to the host whose table is in doubt](unknown-flows-to-the-doubted-host.md) (0.5.1)
@@ -338,102 +173,27 @@ Entries from before 0.5.0 use these names:
 
 - [One wire version for 0.6.0, and no code for older programs](upgrade-to-0.6.md) (0.6.0)
 - [The upgrade from 0.4.0](upgrade-to-0.5.md) (0.5.0)
-- [A handover that was called off left its backends in etcd](called-off-handovers.md) (0.4.0)
-- [A successor that failed did harm](failed-successors.md) (0.3.0)
 - [The first upgrade, and replacing a dead machine](first-upgrade.md) (0.2.0)
-- [Fragments in a handover](fragments-in-a-handover.md) (0.4.0)
 - [Messages that can be skipped, and are decoded once](framing.md) (0.5.0)
-- [Half-done upgrades reset players](half-done-upgrades.md) (0.4.0)
-- [An agent's handover closed its backends until their first check](handover-and-checks.md) (0.4.0)
-- [A handover lost address affinity](handover-state.md) (0.4.0)
 - [Planned restarts](planned-restart.md) (0.1.0)
-- [Formats that changed under one number](unnumbered-formats.md) (0.4.0)
-- [Two steps of the upgrade that reset every player](upgrade-steps.md) (0.4.0), superseded by [The upgrade from 0.4.0](upgrade-to-0.5.md)
-- [A forwarder's handover forgot votes](handover-forgot-votes.md) (0.5.1)
-- [A hung successor withdrew the running forwarder's route](hung-successor-and-the-route.md) (0.5.1)
-- [A successor with a mistyped uplink reset its host's players](successor-with-another-uplink.md) (0.5.1)
-- [Any local user could keep a node from handing over](taken-handover-socket.md) (0.5.1)
-- [A refusal just after a claim's 200 did not come again](refusal-after-a-claim-in-a-handover.md) (0.5.1)
-- [A frozen successor kept an agent from restarting](frozen-successor.md) (0.5.1)
-- [A handover on a full disk reset a container's players](handover-on-a-full-disk.md) (0.5.1)
-- [The upgrade ended a masquerading port's players](masqueraded-in-an-upgrade.md) (0.5.1)
-- [`flowfabric claim` failed just after a handover](command-in-a-handover.md) (0.5.1)
-- [An upgraded host had no spare copy of its claims](no-spare-after-an-upgrade.md) (0.5.1)
-- [The upgrade cut off UDP players who had come before their claim](upgrade-cut-off-early-players.md) (0.5.1)
-- [Two fixes broke the upgrade from 0.5.0](released-layouts.md) (0.5.1)
 
 ### Membership and etcd
 
 - [Membership in etcd](membership-in-etcd.md) (0.1.0)
-- [A forwarder with an old file added a removed service back](a-removed-service.md) (0.4.0)
-- [etcd admitted nodes that could not talk to the fabric](admission.md) (0.3.0)
-- [A restored etcd gave a new host an id that was taken](an-id-given-twice.md) (0.4.0)
 - [Changing the copies and the sites of a running fabric](changing-sites.md) (0.5.0)
-- [One host's old table marked a healthy etcd as lost](false-marks.md) (0.3.0)
-- [A new fabric waited out a host that never had a player](idle-host-waited-out.md) (0.4.0)
 - [Three restores of etcd that went unnoticed](last-restores.md) (0.5.0)
-- [A released claim, or an undone drain, came back](late-writes.md) (0.3.0)
 - [Services change while the fabric runs](live-services.md) (0.5.0)
-- [A node with a missing or renamed service joined](missing-services.md) (0.3.0)
 - [Noticing a restored etcd](restored-etcd.md) (0.3.0)
-- [A member that was restored from a snapshot went unnoticed](restored-member.md) (0.3.0)
 - [Recording whole services in etcd](service-record.md) (0.3.0)
-- [A watch that a proxy had silenced](silent-watch.md) (0.5.0)
-- [A member of etcd with a hung disk froze its nodes' membership](stalled-member.md) (0.4.0)
-- [A steward without etcd left its seats empty](steward-without-etcd.md) (0.4.0)
-- [With TLS, forwarders took in only 300 changes a second](tls-watch-lag.md) (0.3.0)
 - [A lost etcd ended every connection](etcd-rebuild.md) (0.5.1)
-- [A restored member of etcd confirmed commands and claims](lone-restored-member.md) (0.5.1)
-- [One site refused half of its players after one machine died](one-site-and-etcd.md) (0.5.1)
-- [A running copy of etcd confirmed claims and commands](copy-of-etcd.md) (0.5.1)
-- [Rebuilds of etcd that did not hold](rebuilds-that-did-not-hold.md) (0.5.1)
 
 ### Claims and Kubernetes
 
 - [A claim's answer, and a claim's end](claims-take-effect.md) (0.5.0)
 - [A trial with Agones](agones.md) (0.5.0)
-- [A claim outlived its process, or lapsed under it](claims-and-processes.md) (0.4.0)
 - [Claims no longer use up nodes' ids](claims-and-revisions.md) (0.3.0)
-- [Claims in the first moments of an agent](claims-at-an-agents-start.md) (0.4.0)
-- [Claims in a burst got no answer, and an owner's release got 409](claims-in-a-burst.md) (0.4.0)
-- [A process that had ended got a claim for ever](claims-of-ended-processes.md) (0.4.0)
 - [The agent as a DaemonSet](kubernetes.md) (0.5.0)
 - [A host leases ports ahead](leased-ports.md) (0.5.0)
-- [A live match lost its confirmed claim](lost-claims.md) (0.3.0)
-- [Untrue answers to claims and releases](untrue-answers-to-claims.md) (0.3.0)
-- [A claim on a removed port could not be released](claim-on-removed-port.md) (0.5.1)
-- [A restarted agent gave up its claims on the word of a restored etcd](claims-and-a-restored-etcd.md) (0.5.1)
-- [A claim that failed took effect all the same](claims-before-etcds-answer.md) (0.5.1)
-- [A lapsed claim was forgotten while it had players](forgotten-lapsed-claim.md) (0.5.1)
-- [A GameServer kept an address that its pod had lost](game-server-kept-its-address.md) (0.5.1)
-- [A killed container kept its successor's claim alive](killed-sharer-of-a-claim.md) (0.5.1)
-- [A leased port did not rest after a lapse](lapsed-port-did-not-rest.md) (0.5.1)
-- [A lapsed claim's dead target went on taking new players](lapsed-target-stayed.md) (0.5.1)
-- [The next container passed for a killed one](next-container-same-numbers.md) (0.5.1)
-- [Two running pods showed one address](pod-kept-a-stale-address.md) (0.5.1)
-- [A restart undid a confirmed release](release-undone-by-a-restart.md) (0.5.1)
-- [A rename or a moved port voided claims](renamed-claims.md) (0.5.1)
-- [A retired host's claims stayed in force](retired-hosts-claims.md) (0.5.1)
-- [A deleted pod's players reached the pod that got its address](reused-pod-address.md) (0.5.1)
-- [A rollout deleted a host's working agent](rollout-removed-a-working-agent.md) (0.5.1)
-- [A server id opened flows on another's claimed port](server-id-beside-a-claim.md) (0.5.1)
-- [A claim outlived its time after its agent's stall](stall-counted-twice.md) (0.5.1)
-- [A restarted agent confirmed another host's port](stored-claim-vouched-for.md) (0.5.1)
-- [A host never got back the ports of lapsed claims](lapsed-ports-never-returned.md) (0.5.1)
-- [A restarted container's claim ended after its 200](repeated-claim.md) (0.5.1)
-- [The agent claimed a new port for a dead pod](claim-for-a-dead-pod.md) (0.5.1)
-- [A restarted container's claim was ended by its starting agent](claim-met-a-restart.md) (0.5.1)
-- [A deleted pod did not restart its crashed agent](crash-in-a-grace-period.md) (0.5.1)
-- [A damaged claims.json lost or changed claims in silence](damaged-claims.md) (0.5.1)
-- [Renewals used up a port's targets](renewals-used-up-targets.md) (0.5.1)
-- [A fixed-port client's second match was not recorded](fixed-ports-second-match.md) (0.5.1)
-- [A killed container's datagrams waited for the next one](queued-for-the-next-container.md) (0.5.1)
-- [A server that was replaced as its agent stopped passed on its players](replaced-as-the-agent-stops.md) (0.5.1)
-- [Claims get 503 beside stale forwarders in two sites (K100)](claims-beside-stale-forwarders.md) (0.5.1)
-- [UDP flows did not follow their server to its first target](first-target.md) (0.5.1)
-- [A crashed match's players reached the next match at the same target](next-match-at-a-target.md) (0.5.1)
-- [A macvlan container's successor got its players](replaced-macvlan-container.md) (0.5.1)
-- [A server that claimed late lost its players at its restart](restart-after-a-late-claim.md) (0.5.1)
 - [A target has one claimant](one-claimant-for-each-target.md) (0.6.0)
 - [A drained backend takes no new claims](claims-in-a-drain.md) (0.6.0)
 - [Claims that wait are written together](claims-in-bursts.md) (0.6.0)
@@ -442,163 +202,51 @@ Entries from before 0.5.0 use these names:
 
 - [Real packets: TUN devices, policy rules and BIRD](kernel-datapath.md) (0.1.0)
 - [Asking BIRD whether a route is exported](asking-bird.md) (0.5.0)
-- [A forwarder whose firewall dropped players stayed announced](forwarders-firewall.md) (0.3.0)
-- [A forwarder that was frozen as a whole stayed announced](frozen-with-its-keeper.md) (0.3.0)
 - [The host's table in the kernel, and its cost for a datagram](host-table.md) (0.5.0)
 - [Bulk TCP through TUN devices: offloads](kernel-offloads.md) (0.2.0)
-- [A site with no BGP session counted as taking players](no-bgp-session.md) (0.4.0), superseded by [Asking BIRD whether a route is exported](asking-bird.md)
 - [One program for all threads, and its speed](one-program.md) (0.5.0)
 - [Open connections in the kernel](open-connections-in-the-kernel.md) (0.3.0)
-- [A removed announcement, and a second agent's filter](removed-announcement.md) (0.3.0)
 - [Only BIRD 2 announces a forwarder](other-routing-daemons.md) (0.6.0)
 - [A short way through the host](routine-packets.md) (0.5.0)
 - [XDP, and a source port for each flow](xdp-and-source-ports.md) (0.3.0)
-- [A route with no next hop counted as announced](bird-next-hop.md) (0.5.1)
-- [A host did not notice the death of its only exit](own-exit-dies.md) (0.5.1)
-- [A narrow member of an ECMP group kept losing long packets](narrow-tunnel-ports.md) (0.5.1)
 
 ### The game host's network
 
 - [Any forwarder is a host's last exit](any-exit.md) (0.6.0)
 - [The agent maps ports itself, and no longer repairs the host's NAT](targets.md) (0.5.0)
-- [The players of a removed address got no reset](a-removed-address.md) (0.4.0)
-- [A flush of the host's NAT changed a container's players' ports](flushed-nat.md) (0.4.0), superseded by [The agent maps ports itself, and no longer repairs the host's NAT](targets.md)
-- [Long IPv6 datagrams never reached a container with a narrow link](narrow-containers.md) (0.3.0)
 - [Nodes that could not answer players stayed ready](no-way-back.md) (0.4.0)
-- [Losing the IPv6 route reset the IPv4 players](one-familys-route.md) (0.3.0)
 - [A replaced container's players, and replies that are routed by a mark](replaced-servers.md) (0.5.0)
 - [Seeing replies at the interface](replies-at-the-interface.md) (0.3.0)
 - [Replies through a forwarder](replies-by-forwarder.md) (0.5.0)
 - [UDP replies from the wrong port or address](replies-from-the-wrong-source.md) (0.3.0)
 - [A host behind a source check hung its players](source-checks.md) (0.5.0)
-- [The route to one prefix closed every host](the-usual-route.md) (0.5.0)
 - [A game host's firewall left players in `connect`](unanswered-syns.md) (0.4.0)
-- [Replies that left a host in an unusual way](unusual-exits.md) (0.3.0)
-- [The UDP players of a vanished container got no error](vanished-containers.md) (0.4.0)
-- [A container's network that vanished closed its host](vanishing-bridges.md) (0.4.0)
-- [Hosts on a VLAN or a bridge](vlan-and-bridge-uplinks.md) (0.3.0)
-- [A wildcard UDP server's flows are never `established`](wildcard-and-firewall.md) (0.4.0)
-- [New flows moved open TCP connections to another container](burst-moved-tcp.md) (0.5.1)
-- [A killed container's players reached the next match](crashed-containers-players.md) (0.5.1)
-- [A disk that had been full lost the targets at a later restart](full-disk-lost-targets.md) (0.5.1)
-- [A player who joined during a release moved on to the next match](joined-during-a-release.md) (0.5.1)
-- [A claim with one family's target gave the other family's players to another server](one-familys-target.md) (0.5.1)
-- [Flows moved from the host's own server to a newly published container](own-server-then-published.md) (0.5.1)
-- [A released server's datagrams reached the next match's player](released-server-still-spoke.md) (0.5.1)
-- [After a restart, open TCP connections took their port's new target](restart-lost-tcp-targets.md) (0.5.1)
-- [A client that kept its port was sent to the last match](returning-clients-old-server.md) (0.5.1)
-- [A new match's first players got an error after its claim was granted](reused-address-refused.md) (0.5.1)
 - [A hold names its server](server-records.md) (0.5.1)
-- [A container with a bandwidth limit lost its players' datagrams](slow-arp-answers.md) (0.5.1)
 - [The agent's ARP questions kept a guest from its address](asking-from-no-address.md) (0.6.0)
 - [A host closed again just after its carrier returned](gateway-after-carrier.md) (0.6.0)
 - [Long datagrams with IP options were lost](long-datagrams-with-options.md) (0.6.0)
-- [A new TCP connection reset an open one at the same target](twin-connection.md) (0.5.1)
-- [A container that vanished at its agent's restart hung its players](vanished-during-a-restart.md) (0.5.1)
-- [A renumbered container's UDP players hung for 30 s](renumbered-container.md) (0.5.1)
-- [A vanished container's listener ignored its reset](stale-reset-of-a-vanished-server.md) (0.5.1)
-- [A player inside a host's blackhole route heard nothing](blackholed-players.md) (0.5.1)
-- [A container's fragments were lost on a narrower host](container-wider-than-host.md) (0.5.1)
-- [A firewall's reload ended a published port's UDP flows](firewall-reload-ended-flows.md) (0.5.1)
 - [Other programs' hooks, filters and qdiscs on a game host](first-at-every-hook.md) (0.5.1)
-- [A later filter's class replaced the agent's note on a packet](later-ingress-filter.md) (0.5.1)
-- [The first players behind a new source check were refused late](new-source-check.md) (0.5.1)
-- [One filtered address closed a host to all games](one-filtered-address.md) (0.5.1)
-- [A readdressed container's players hung for 30 s](readdressed-container-hung.md) (0.5.1)
-- [A host stayed with an exit that got no replies out](some-exits-filtered.md) (0.5.1)
-- [NAT that spreads a port ended its quiet UDP flows](spread-port-forgets.md) (0.5.1)
-- [Two containers behind one gateway passed for one](two-servers-behind-a-gateway.md) (0.5.1)
-- [A redirected connection hung behind a firewall that drops untracked packets](untracked-redirect.md) (0.5.1)
-- [A client that came as its container returned was reset](client-of-a-returning-container.md) (0.5.1)
-- [A container that was replaced just after a restart passed on its players](targets-waited-for-the-hooks.md) (0.5.1)
-- [Three fixes that harmed other players](last-repairs-of-hosts.md) (0.5.1)
-- [A restarted agent took its own copy of a route for a way out](own-copy-of-a-route.md) (0.5.1)
-- [A container's link that was down for under a second reset TCP (K109)](brief-loss-of-a-containers-link.md) (0.5.1)
-- [A container behind a gateway is not missed (K64)](container-behind-a-gateway.md) (0.5.1)
 - [One silent gateway of several hung its players](gateway-detour.md) (0.5.1)
-- [A firewall that rejects untracked packets ended redirected connections](rejected-redirect.md) (0.5.1)
-- [A reload after the agent's restart reset redirected connections](reload-after-a-restart.md) (0.5.1)
-- [A firewall's reload gave UDP players an error](reload-drew-errors.md) (0.5.1)
-- [A firewall was noticed late if the client resent seldom](seldom-resends.md) (0.5.1)
-- [A named target never learnt an IPv6 path's MTU from its fragments](too-big-for-fragments.md) (0.5.1)
 - [One client port at two redirected ports of one server](two-redirects-from-one-port.md) (0.6.0)
-- [TCP players hung behind a source check that no probe finds](unheard-syn-acks.md) (0.5.1)
-- [A reply came from a mapped port's target](unnoticed-shaper.md) (0.5.1)
 
 ### Operating a fabric
 
 - [Guards that let a command through without evidence](guards-without-evidence.md) (0.3.0)
 - [Two setups that could not work, and a default that shut players out](clashes-at-a-start.md) (0.5.0)
-- [Forwarders that took no players counted as a way in](closed-ways-in.md) (0.4.0)
-- [A dark name server held up an agent's stop](dark-name-server.md) (0.4.0)
 - [When only drained sites are left](drained-sites.md) (0.2.0)
-- [`drain --wait` said "drained" while players still came](drained-too-soon.md) (0.3.0)
-- [Drains that ran at once left no backend, or undid each other](drains-at-once.md) (0.4.0)
-- [A reload just after a start killed the agent](early-reload.md) (0.3.0)
-- [`backend add` refused a file with an inline list](inline-backends.md) (0.4.0)
 - [A trial from the README alone](new-user-trial.md) (0.1.0)
-- [`site retire` retired nodes that its guard had not seen](retired-after-the-guard.md) (0.4.0)
-- [A log that nobody read hung the node](stalled-log.md) (0.3.0)
 - [One rule for whether a site can be lost](can-lose-site.md) (0.6.0)
 - [Which known issues are limits](limits-and-bugs.md) (0.6.0)
-- [`status` said that a site could be lost when it could not know](status-and-etcd.md) (0.3.0)
-- ["Can lose a site" said yes of the only relay](status-and-relays.md) (0.4.0)
-- [`status` said "no quorum" for a moment after a site's loss](status-while-seats-move.md) (0.4.0)
-- [A drained backend, an early `/ready` and a late release](three-small-leads.md) (0.4.0)
 - [Seeing the whole fabric](top.md) (0.5.0)
-- [Three faults under a real systemd](under-systemd.md) (0.5.0)
-- [`why` missed a retired host's players](why-after-retirement.md) (0.3.0)
-- [The runbook's way back from a lost etcd left the agents dead](beginning-anew.md) (0.5.1)
-- [A block of 190 s reset idle TCP connections](blocked-idle-tcp.md) (0.5.1)
-- [`backend add` gave a drained host new players](drained-host-new-backend.md) (0.5.1)
-- [A change of a service's first address hung UDP players](first-address.md) (0.5.1)
-- [A `udp_goodbye` with a line feed could not be applied](goodbye-line-feed.md) (0.5.1)
-- [`site remove` took some hosts' only exit](last-exit-site.md) (0.5.1)
-- [Each new agent let an address pass its limit](limit-after-restart.md) (0.5.1)
-- [A moved port sent open UDP flows to a second server](moved-port.md) (0.5.1)
-- [A new place for the id ended every open UDP flow](new-id-place.md) (0.5.1)
-- [`config reload` confirmed a file that the node never read](reload-of-a-copy.md) (0.5.1)
-- [A reload confirmed a new `copies`, and ignored it](reloaded-copies.md) (0.5.1)
-- [A removal and a drain together left no backend](removal-races-drain.md) (0.5.1)
-- [A change of the services made renewals fail](renewal-after-apply.md) (0.5.1)
-- [A lone restored member of etcd was asked for the services](services-of-a-stray-member.md) (0.5.1)
-- [`site add` ended the operator's own drains](site-add-drains.md) (0.5.1)
-- [`site retire` erased the drains and weights of the site's hosts](site-retire-drains.md) (0.5.1)
-- [A closed game's backend took a live game's players](stale-backend.md) (0.5.1)
-- [`status` said yes once a service's last host had died](status-without-backend.md) (0.5.1)
-- [A UDP client that knocks before the claim stayed refused](early-udp-client.md) (0.5.1)
-- [A new hardware address ended a live container](new-hardware-address.md) (0.5.1)
-- [A drain ended while a moved port still had players](drain-misses-a-moved-port.md) (0.5.1)
-- [An agent's restart began a drain's five minutes again](drain-through-a-restart.md) (0.5.1)
-- [A UDP flow followed another service's target](flow-followed-another-service.md) (0.5.1)
-- [`why` missed a starting forwarder's refusals](refusals-before-registration.md) (0.5.1)
-- [A renamed service's old flows ended at a handover, or moved to the new game](superseded-backends.md) (0.5.1)
-- [What `status` and the guards did not see](unseen-by-status.md) (0.5.1)
 
 ### Security
 
 - [Safe by default](safe-defaults.md) (0.3.0)
-- [Another user could take an absent node's admin port](admin-port-strangers.md) (0.3.0)
-- [`certificates` never renewed the authority, and claims could fill etcd](authority-never-renewed.md) (0.3.0)
-- [A container could read the key from the handover socket](handover-strangers.md) (0.3.0)
 - [An etcd without TLS drew only a warning](plain-etcd.md) (0.3.0)
 - [A key for each sealer](sealer-keys.md) (0.3.0)
-- [Refusals amplified a flood 7.6 times](answers-to-forged-packets.md) (0.5.1)
-- [A usual list of blocks gave every forwarder a false fault](blocked-trials.md) (0.5.1)
-- [An agent that restarted without etcd forgot the blocks](blocks-without-etcd.md) (0.5.1)
-- [A pod stayed public after its annotation was removed](pod-stayed-public.md) (0.5.1)
-- [A rename lifted a service's blocks](renamed-blocks.md) (0.5.1)
-- [A few stray datagrams closed every host](strays-close-hosts.md) (0.5.1)
-- [A table with a zeroed block read as whole](zeroed-table-blocks.md) (0.5.1)
-- [A new firewall rule does not stop a container's open TCP connection](ban-misses-open-tcp.md) (0.5.1)
 - [Ten of 20,000 seeds broke a promise with no known issue to blame](untraced-seeds.md) (0.5.1)
-- [Members that join an etcd after `--force-new-cluster` can differ from it](regrown-etcd.md) (0.5.1)
 - [The kernel's tests failed by chance](kernel-flakes.md) (0.5.1)
-- [Newcomers to a claimed port were refused while its agent restarted](claimants-restart.md) (0.5.1)
-- [A drain does not keep out a stranger who has seen the server's id](seen-server-id.md) (0.5.1)
 - [One claim token could end every match](owners-token.md) (0.5.1)
-- [Forged SYNs drew a minute of probes](probes-of-forged-syns.md) (0.5.1)
-- [A replay of a startup forwarder's datagram doubles nothing](replayed-passed-packets.md) (0.5.1)
 
 ### Speed and memory
 
@@ -623,7 +271,6 @@ Entries from before 0.5.0 use these names:
 - [The waits for memory](speed.md) (0.1.0)
 - [Long rests for a crowd](wake-ups.md) (0.5.0)
 - [Where a packet's time goes on the wire](wire-speed.md) (0.2.0)
-- [The benchmark counted echoes as changed packets](benchmark-counts.md) (0.5.1)
 - [What the fixes of 0.5.1 cost in speed](cost-of-0.5.1.md) (0.5.1)
 
 ### Runs at scale
@@ -646,8 +293,6 @@ Entries from before 0.5.0 use these names:
 - [A census of mixed faults, and what it showed about the checker](census.md) (0.1.0)
 - [The emulated TCP's timeouts and window](emulated-tcp-timeouts.md) (0.3.0)
 - [A drill with an excused miss is not held](excused-is-not-held.md) (0.5.0)
-- [A drill said "held" though players were late](excused-misses.md) (0.4.0), superseded by [A drill with an excused miss is not held](excused-is-not-held.md)
-- [Two false alarms on reused 5-tuples](false-alarms-on-reused-tuples.md) (0.3.0)
 - [The emulated TCP gets Linux's timers](fair-tcp.md) (0.6.0)
 - [How a drill breaks a fabric](fault-injection.md) (0.1.0)
 - [What the simulator's oracle hid](hidden-by-the-oracle.md) (0.3.0)
@@ -659,11 +304,6 @@ Entries from before 0.5.0 use these names:
 - [What makes a reset wrong](strict-oracle.md) (0.3.0)
 - [Faults that were seen, and what came of them](untraced-runs.md) (0.4.0)
 - [Drills that were void on a virtual machine](void-drills.md) (0.1.0)
-- [The drill passed runs that broke a promise](waits-behind-a-cut.md) (0.3.0)
-- [The drill took the product's word for an overload](busy-was-its-own-excuse.md) (0.5.1)
-- [The lab damaged replies through another site's exit](lab-replies-checksum.md) (0.5.1)
-- [Two drills' reports differed from their histories](reports-against-histories.md) (0.5.1)
-- [A doubled datagram in the simulator](simulated-replay-marks.md) (0.5.1)
 - [Random runs with exits in only some sites](subsets-of-exits.md) (0.5.1)
 - [Drills in slow motion](slow-motion.md) (0.6.0)
 
@@ -683,15 +323,432 @@ Entries from before 0.5.0 use these names:
 - [Kernel tests that failed by chance](kernel-tests-by-chance.md) (0.5.0)
 - [What the linters and fuzzers cost, and what they found](linters-and-fuzzers.md) (0.1.0)
 - [Seven loosened checks are put back](loosened-checks.md) (0.3.0)
-- [`kernel.placement` failed by chance: the router lost the datagram](placement-by-chance.md) (0.5.0)
 - [A quicker build](quick-build.md) (0.5.0)
 - [Reading the code against the standards](standards-reading.md) (0.1.0)
-- [The test of tunnels failed by chance](tunnel-test-route.md) (0.4.0)
 - [The tests that 0.5.1 changed](review-of-0.5.1-tests.md) (0.5.1)
 - [The kernel's deadline tests become strict in CI](strict-kernel-tests.md) (0.6.0)
 - [The real-time tests get a strict form](strict-tests.md) (0.5.1)
-- [A test of the agent's repairs failed by chance](flushed-rules-by-chance.md) (0.5.1)
-- [The trial of limits refused its own ordinary players](trial-of-limits.md) (0.5.1)
 - [CI's drills hold the promises' own limits](strict-drills.md) (0.6.0)
 
 ## Reports of bugs
+
+### Opening a connection
+
+- [A yield undid the round that was about to win](bugs/a-yield-undid-the-winner.md) (0.5.0)
+- [Data at a second server](bugs/data-at-a-second-server.md) (0.3.0)
+- [Two TCP options that the fabric misread](bugs/ecn-and-fast-open.md) (0.3.0)
+- [A lost offer, and an admission that comes twice](bugs/lost-offers.md) (0.4.0)
+- [A refusal just after a split had ended](bugs/refused-after-a-split.md) (0.5.0)
+- [A reset on a reused tuple](bugs/reused-tuples.md) (0.1.0)
+- [A far client's second SYN was refused late](bugs/second-syn-in-a-lag.md) (0.4.0)
+- [A round that switched to a stale rival](bugs/stale-rival.md) (0.1.0)
+- [Refusals in a calm: stale votes](bugs/stale-votes.md) (0.2.0)
+- [A SYN that is left for its repeat twice](bugs/syns-left-twice.md) (0.4.0)
+- [Two rounds that tie refused their client](bugs/ties.md) (0.4.0)
+- [A reused port hung on its server's TIME_WAIT](bugs/time-wait.md) (0.4.0)
+- [A Fast Open request was read twice](bugs/fast-open-twice.md) (0.5.1)
+- [A reused port needed a third SYN beside a lagging site](bugs/reused-port-beside-a-lag.md) (0.5.1)
+- [A late SYN of an aborted connection reached a second server](bugs/syn-after-an-abort.md) (0.5.1)
+- [A home that is reached through a far site refused UDP flows](bugs/far-home.md) (0.5.1)
+- [Beside forged SYNs, a silent client whose last ACK was lost was reset late](bugs/lost-last-ack.md) (0.5.1)
+
+### Choosing a server
+
+- [An added backend got players before its check had passed](bugs/added-backends.md) (0.4.0)
+- [A move of seats lost address affinity](bugs/affinity-and-new-seats.md) (0.4.0)
+- [A restart gave a failing backend new connections](bugs/spells-at-a-restart.md) (0.4.0)
+- [A backend of weight 0 kept a client with a fixed port for ever](bugs/weight-0-and-fixed-ports.md) (0.4.0)
+- [Nearest placement gave one address two hosts](bugs/first-choices.md) (0.5.1)
+- [Far sites, or one lost notice, gave an address two hosts](bugs/far-arbiters.md) (0.5.1)
+
+### Carrying connections through a site's loss
+
+- [One lagging site delayed every moved connection there](bugs/lagging-site.md) (0.5.0)
+- [A moved packet's way that loses everything](bugs/lost-ways.md) (0.4.0)
+- [Wrong ACKs and ICMP errors at an ingress](bugs/odd-packets-at-an-ingress.md) (0.4.0)
+- [A window that reopens in a gap](bugs/shut-windows.md) (0.4.0)
+- [Live packets at a wrong host's gate](bugs/strays.md) (0.3.0)
+- [Packets that moved a gate's numbers](bugs/unverified-packets.md) (0.3.0)
+- [A far exit's death makes TCP late](bugs/far-exits.md) (0.5.1)
+- [Two failed attempts at a nudge that sets no error](bugs/nudge-without-an-error.md) (0.5.1)
+
+### Resetting a dead host's clients
+
+- [A forgotten host's tuples were only in memory](bugs/closed-tuples.md) (0.4.0)
+- [A RST's copy hung the player's next connection](bugs/copies-of-a-rst.md) (0.3.0)
+- [A dead host's UDP client was counted twice](bugs/counted-twice.md) (0.4.0)
+- [A dead host's RST is repeated later again](bugs/later-resets.md) (0.5.0)
+- [Refusals for 280 s after a death beside lost homes](bugs/long-refusals.md) (0.4.0)
+- [A Multipath TCP program heard of its reset only after a minute](bugs/multipath-tcp.md) (0.4.0)
+- [A verdict reset a TCP client on a packet of seconds ago](bugs/old-packets-reset-nobody.md) (0.3.0)
+- [Resets on old or partial evidence](bugs/partial-evidence.md) (0.4.0)
+- [Two quiet clients that the gate lost](bugs/quiet-clients.md) (0.4.0)
+- [A late refusal when seats moved just before a verdict](bugs/seats-move-before-a-verdict.md) (0.4.0)
+- [A dead host's silent clients hung when forwarders restarted](bugs/silent-clients-through-restarts.md) (0.4.0)
+- [A gate's own reset counted as a stray](bugs/strays-after-a-reset.md) (0.4.0)
+- [A probe reset clients that waited on a SYN cookie](bugs/syn-cookies.md) (0.4.0)
+- [A silent client with 0 in its window was never reset](bugs/probe-at-zero.md) (0.5.1)
+- [A NAT dropped the probes of a lost site's youngest clients](bugs/probe-behind-a-nat.md) (0.5.1)
+- [A slow forwarder forgot to tell silent UDP clients](bugs/slow-forwarders-errors.md) (0.5.1)
+- [A silent client that missed its RST after a quick reboot hung](bugs/probe-after-a-reboot.md) (0.5.1)
+- [With every forwarder restarted and no etcd, a dead host's clients hung](bugs/stuck-clients.md) (0.5.1)
+- [A restored table left silent clients waiting](bugs/restored-table-silent-clients.md) (0.5.1)
+
+### UDP flows
+
+- [Two brief restarts of a server ended its UDP flow](bugs/brief-closures.md) (0.4.0)
+- [The news of quiet flows came in bursts](bugs/bursts-of-quiet-flows.md) (0.4.0)
+- [Ended UDP flows shut out TCP](bugs/ended-udp-flows.md) (0.4.0)
+- [A UDP port's next flow met the last one's error](bugs/errors-on-their-way.md) (0.4.0)
+- [A first datagram came twice after a forwarder's pause](bugs/first-datagram-twice.md) (0.4.0), superseded by [A datagram arrives once, by its name](named-datagrams.md)
+- [A UDP flow that was given to a dead host was forgotten](bugs/flows-given-to-a-dead-host.md) (0.3.0)
+- [An agent that was started late ended other hosts' UDP flows](bugs/late-agents-errors.md) (0.4.0)
+- [A new UDP flow was taken for late copies of its port's last one](bugs/late-copies.md) (0.4.0)
+- [A datagram came twice at a new ingress](bugs/moved-datagrams-twice.md) (0.4.0), superseded by [A datagram arrives once, by its name](named-datagrams.md)
+- [An ICMP error that nobody asked for ended a flow that was being served](bugs/no-unasked-error.md) (0.3.0)
+- [UDP flows that go one way, and audits of ended ones](bugs/one-way-flows.md) (0.4.0)
+- [A site's loss after UDP churn made the live flows' resets late](bugs/resets-after-udp-churn.md) (0.4.0)
+- [A blocked network's flood gave its other players a second server](bugs/blocked-flows-expired.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
+- [A client that the router left at a cut-off site reached a second server](bugs/client-at-a-silent-site.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
+- [A client that ignored its errors reached a second server](bugs/closed-port-moved-its-clients.md) (0.5.1)
+- [A datagram came twice across a relay's restart](bugs/copies-across-a-relays-restart.md) (0.5.1)
+- [With threads, short datagrams overtook fragmented ones](bugs/fragments-and-threads.md) (0.5.1)
+- [A short reply overtook a long one at an exit](bugs/long-replies-by-forwarder.md) (0.5.1)
+- [New datagrams overtook old ones after an agent's pause](bugs/order-after-a-pause.md) (0.5.1)
+- [A phone that moved while its agent restarted was told that its server was gone](bugs/phones-and-absent-agents.md) (0.5.1)
+- [A datagram ended with another player's bytes](bugs/stale-fragments.md) (0.5.1)
+- [One dark site shut out every new UDP player](bugs/shed-flows.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
+- [Long datagrams from a slow uplink were overtaken](bugs/fragments-from-slow-uplinks.md) (0.5.1)
+- [A UDP server's successor on the host got its players](bugs/successor-on-the-host.md) (0.5.1)
+- [A wildcard UDP server never learnt an IPv4 path's MTU](bugs/udp-path-mtu.md) (0.5.1)
+- [Ended UDP flows filled the forwarders beside a dark site](bugs/forgotten-flows.md) (0.5.1), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
+- [The script for a returning fixed port stops in its setup (N18)](bugs/fixed-port-returns.md) (0.5.1)
+- [Two kinds of successor on the host still got the old players](bugs/unseen-successors.md) (0.5.1)
+
+### Splits and overlapping faults
+
+- [Ninety seconds with no quorum](bugs/fence-without-a-quorum.md) (0.4.0)
+- [The agent's probe took the answer that the ingress needed](bugs/half-open-probes-in-a-split.md) (0.3.0)
+- [A late answer is no sign of a recent absence](bugs/late-answers-in-a-split.md) (0.4.0)
+- [A long even split sent UDP flows to a second server](bugs/long-splits.md) (0.4.0)
+- [New UDP flows hung with no majority, beside a site with no forwarder](bugs/no-majority-beside-live-hosts.md) (0.4.0)
+- [A slow UDP client across a split got its error late, or never](bugs/packets-that-end-a-sleep.md) (0.3.0)
+- [Reordering put off the resets in a split](bugs/reordering-in-a-split.md) (0.4.0)
+- [A host that was retired behind a cut shared its tuples](bugs/retired-behind-a-cut.md) (0.4.0)
+- [A UDP flow whose route was lost in a cut was ended at the verdict](bugs/route-lost-in-a-cut.md) (0.5.0)
+- [Two of six sites are cut off together](bugs/two-sites-cut-off.md) (0.5.0)
+- [One replaced home knew, and did not tell the others](bugs/past-quorum-passes-on.md) (0.5.1)
+
+### Who is alive, and by which path
+
+- [A host whose site had no forwarder went by its last view](bugs/a-host-with-an-old-view.md) (0.4.0)
+- [A site's new monitors undid its hosts' verdict](bugs/a-verdict-undone.md) (0.4.0)
+- [Sites whose first forwarders are dead](bugs/dead-racks.md) (0.4.0)
+- [A doubt that became a death](bugs/doubt-is-no-death.md) (0.4.0)
+- [A forwarder that loses its own site](bugs/forwarder-cut-from-its-site.md) (0.4.0)
+- [Late or refused under one fault](bugs/lanes-and-thin-paths.md) (0.4.0)
+- [Views of thousands of hosts](bugs/long-views.md) (0.4.0)
+- [A host that loses most of what it is sent](bugs/lossy-host.md) (0.4.0)
+- [One lossy path inside a site is never gone round](bugs/lossy-path.md) (0.4.0), superseded by [Lossy links, by the receiver's report](lossy-links.md)
+- [Links that are narrow or slow](bugs/narrow-and-slow-links.md) (0.4.0)
+- [A node whose two networks fail in opposite directions](bugs/one-way-paths.md) (0.4.0)
+- [Starved nodes that were never heard](bugs/stuttering-monitors.md) (0.4.0)
+- [Tunnels that never arrived were used for ever](bugs/unheard-tunnels.md) (0.3.0)
+- [A growing queue made all sites seem dead](bugs/late-reports.md) (0.5.1)
+- [One slow monitor hid a death](bugs/one-slow-monitor.md) (0.5.1)
+- [A stalled agent's players were reset with its site's forwarders](bugs/stall-without-a-forwarder.md) (0.5.1)
+- [A host stayed with an exit that was seconds behind](bugs/lagging-exit.md) (0.5.1)
+
+### Overload and floods
+
+- [Refusals long after a flood that ran through a failure](bugs/a-flood-through-a-failure.md) (0.4.0)
+- [An ACK flood while a home is down](bugs/ack-flood.md) (0.2.0)
+- [A refusal after a flood and a failure](bugs/last-chances-at-the-gate.md) (0.4.0)
+- [An overloaded agent took its own losses for a firewall](bugs/silence-in-an-overload.md) (0.5.0)
+- [A burst of UDP flows that stopped all opening](bugs/udp-bursts.md) (0.4.0)
+- [A fabric with few hosts refused players while half empty](bugs/capacity-and-few-hosts.md) (0.5.1)
+- [One small site made every site refuse players](bugs/capacity-of-the-smallest-site.md) (0.5.1)
+- [A UDP flood made its own networks familiar](bugs/flood-became-familiar.md) (0.5.1)
+- [A full table made open connections late](bugs/late-beside-a-full-table.md) (0.5.1)
+- [In a flood, a lost site's players counted as strangers](bugs/lost-sites-networks.md) (0.5.1)
+- [A long UDP flood made a forwarder forget its players' networks](bugs/networks-forgotten-in-a-flood.md) (0.5.1)
+- [A flood filled the smallest site](bugs/flood-and-a-small-site.md) (0.5.1)
+- [A flood that sends each datagram twice fills the tables](bugs/forged-udp-flows.md) (0.5.1)
+- [An IPv6 flood passed for known IPv4 networks](bugs/ipv6-flood-passes-for-known.md) (0.5.1)
+- [Floods in pulses, and floods that pass the challenge](bugs/pulses-and-answered-challenges.md) (0.5.1)
+- [TCP stayed frozen after its agent had been starved](bugs/stale-queue.md) (0.5.1)
+- [In a flood, a client behind a pool of addresses hung](bugs/address-pools.md) (0.5.1)
+- [Proposals were repeated into congested links](bugs/blind-resends.md) (0.5.1)
+- [With three copies, a host's index was crowded](bugs/crowded-hold-index.md) (0.5.1)
+- [Healthy forwarders buried a starved one in a flood's rounds](bugs/flood-and-a-swamped-site.md) (0.5.1)
+- [Forwarders beside a UDP flood, or restarted in it, took players for strangers](bugs/networks-beside-a-flood.md) (0.5.1)
+- [Nudges kept a busy agent overloaded](bugs/nudges-fed-an-overload.md) (0.5.1)
+
+### Restarts and recovery
+
+- [An agent that moved while etcd was down lost its players](bugs/a-move-without-etcd.md) (0.4.0)
+- [A restored hold of a flow that had ended](bugs/a-restored-hold.md) (0.5.0)
+- [A table whose agent was away for 15 s](bugs/absent-agents-table.md) (0.5.0)
+- [An agent with a large table could not restart in time](bugs/large-table-restarts.md) (0.4.0)
+- [The last wrong answers from an older table](bugs/last-older-tables.md) (0.5.0)
+- [Thirty container networks made a restart too slow](bugs/links-at-an-exit.md) (0.4.0)
+- [Datagrams lost as a forwarder stops or starts](bugs/lost-datagram-at-return.md) (0.3.0)
+- [With every forwarder killed and no etcd, nobody was answered](bugs/no-forwarder-and-no-etcd.md) (0.4.0)
+- [An agent's start waited for the verifier](bugs/parallel-verification.md) (0.5.0)
+- [A server's RST was lost in its agent's restart](bugs/resets-in-an-agents-absence.md) (0.4.0)
+- [A forwarder restarts beside a dark site](bugs/restart-beside-a-dark-site.md) (0.4.0)
+- [Why a catch-up took 1.9 s](bugs/slow-catch-up.md) (0.1.0)
+- [A startup forwarder's wrong ways](bugs/startup-forwarders-ways.md) (0.4.0)
+- [One replayed datagram stopped a starting forwarder](bugs/startup-replay.md) (0.3.0)
+- [Ways to lose a host's players or claims through state_dir](bugs/state-dir-faults.md) (0.4.0)
+- [Waits that began again with the forwarders](bugs/stewards-waits.md) (0.4.0)
+- [A restart read every witness on the machine](bugs/witnesses-at-a-restart.md) (0.4.0)
+- [An agent with no witness ended its UDP flows after 15 s away](bugs/absence-without-a-witness.md) (0.5.1)
+- [A backup that had the witness too was trusted](bugs/backup-with-its-witness.md) (0.5.1)
+- [Deposits came back with ballots from the future](bugs/ballots-from-the-future.md) (0.5.1)
+- [Clearing `/dev/shm` made the next restart reset everybody](bugs/cleared-shared-memory.md) (0.5.1)
+- [A damaged ledger read as whole](bugs/damaged-ledger.md) (0.5.1)
+- [A forwarder that restarted without etcd sent on no replies](bugs/exits-without-etcd.md) (0.5.1)
+- [Forwarders that had all restarted without etcd dropped every fragmented datagram](bugs/fragments-without-etcd.md) (0.5.1)
+- [In a fabric that had grown from one site, restarts without etcd reset a host's players](bugs/grown-fabric-without-etcd.md) (0.5.1)
+- [A forwarder on btrfs or ZFS kept no ledger](bugs/ledger-on-btrfs.md) (0.5.1)
+- [An older table was trusted after 200 ms of silence](bugs/older-table-after-silence.md) (0.5.1)
+- [A past quorum reset live connections](bugs/past-quorum.md) (0.5.1)
+- [A rolled-back move of `state_dir` was trusted](bugs/rolled-back-move.md) (0.5.1)
+- [Three slips in the agent's files](bugs/table-saved-out-of-turn.md) (0.5.1)
+- [Votes of ended connections stayed for over 25 minutes](bugs/votes-that-stayed.md) (0.5.1)
+- [A node's copies of etcd stayed old after a full disk](bugs/copies-after-a-full-disk.md) (0.5.1)
+- [A restored state_dir sent players to an earlier match](bugs/restored-server-files.md) (0.5.1)
+- [A restart lost a connection's mark](bugs/mark-lost-in-a-restart.md) (0.5.1)
+- [An agent's own start uses up much of the second](bugs/agents-own-start.md) (0.5.1)
+- [Without etcd, fragments were sent to meet at a dead forwarder](bugs/meeting-places.md) (0.5.1)
+- [A forwarder whose wall clock had stepped back was not heard without etcd](bugs/outdated-numbers.md) (0.5.1)
+
+### Handovers and upgrades
+
+- [A handover that was called off left its backends in etcd](bugs/called-off-handovers.md) (0.4.0)
+- [A successor that failed did harm](bugs/failed-successors.md) (0.3.0)
+- [Fragments in a handover](bugs/fragments-in-a-handover.md) (0.4.0)
+- [Half-done upgrades reset players](bugs/half-done-upgrades.md) (0.4.0)
+- [An agent's handover closed its backends until their first check](bugs/handover-and-checks.md) (0.4.0)
+- [A handover lost address affinity](bugs/handover-state.md) (0.4.0)
+- [Formats that changed under one number](bugs/unnumbered-formats.md) (0.4.0)
+- [Two steps of the upgrade that reset every player](bugs/upgrade-steps.md) (0.4.0), superseded by [The upgrade from 0.4.0](upgrade-to-0.5.md)
+- [A forwarder's handover forgot votes](bugs/handover-forgot-votes.md) (0.5.1)
+- [A hung successor withdrew the running forwarder's route](bugs/hung-successor-and-the-route.md) (0.5.1)
+- [A successor with a mistyped uplink reset its host's players](bugs/successor-with-another-uplink.md) (0.5.1)
+- [Any local user could keep a node from handing over](bugs/taken-handover-socket.md) (0.5.1)
+- [A refusal just after a claim's 200 did not come again](bugs/refusal-after-a-claim-in-a-handover.md) (0.5.1)
+- [A frozen successor kept an agent from restarting](bugs/frozen-successor.md) (0.5.1)
+- [A handover on a full disk reset a container's players](bugs/handover-on-a-full-disk.md) (0.5.1)
+- [The upgrade ended a masquerading port's players](bugs/masqueraded-in-an-upgrade.md) (0.5.1)
+- [`flowfabric claim` failed just after a handover](bugs/command-in-a-handover.md) (0.5.1)
+- [An upgraded host had no spare copy of its claims](bugs/no-spare-after-an-upgrade.md) (0.5.1)
+- [The upgrade cut off UDP players who had come before their claim](bugs/upgrade-cut-off-early-players.md) (0.5.1)
+- [Two fixes broke the upgrade from 0.5.0](bugs/released-layouts.md) (0.5.1)
+
+### Membership and etcd
+
+- [A forwarder with an old file added a removed service back](bugs/a-removed-service.md) (0.4.0)
+- [etcd admitted nodes that could not talk to the fabric](bugs/admission.md) (0.3.0)
+- [A restored etcd gave a new host an id that was taken](bugs/an-id-given-twice.md) (0.4.0)
+- [One host's old table marked a healthy etcd as lost](bugs/false-marks.md) (0.3.0)
+- [A new fabric waited out a host that never had a player](bugs/idle-host-waited-out.md) (0.4.0)
+- [A released claim, or an undone drain, came back](bugs/late-writes.md) (0.3.0)
+- [A node with a missing or renamed service joined](bugs/missing-services.md) (0.3.0)
+- [A member that was restored from a snapshot went unnoticed](bugs/restored-member.md) (0.3.0)
+- [A watch that a proxy had silenced](bugs/silent-watch.md) (0.5.0)
+- [A member of etcd with a hung disk froze its nodes' membership](bugs/stalled-member.md) (0.4.0)
+- [A steward without etcd left its seats empty](bugs/steward-without-etcd.md) (0.4.0)
+- [With TLS, forwarders took in only 300 changes a second](bugs/tls-watch-lag.md) (0.3.0)
+- [A restored member of etcd confirmed commands and claims](bugs/lone-restored-member.md) (0.5.1)
+- [One site refused half of its players after one machine died](bugs/one-site-and-etcd.md) (0.5.1)
+- [A running copy of etcd confirmed claims and commands](bugs/copy-of-etcd.md) (0.5.1)
+- [Rebuilds of etcd that did not hold](bugs/rebuilds-that-did-not-hold.md) (0.5.1)
+
+### Claims and Kubernetes
+
+- [A claim outlived its process, or lapsed under it](bugs/claims-and-processes.md) (0.4.0)
+- [Claims in the first moments of an agent](bugs/claims-at-an-agents-start.md) (0.4.0)
+- [Claims in a burst got no answer, and an owner's release got 409](bugs/claims-in-a-burst.md) (0.4.0)
+- [A process that had ended got a claim for ever](bugs/claims-of-ended-processes.md) (0.4.0)
+- [A live match lost its confirmed claim](bugs/lost-claims.md) (0.3.0)
+- [Untrue answers to claims and releases](bugs/untrue-answers-to-claims.md) (0.3.0)
+- [A claim on a removed port could not be released](bugs/claim-on-removed-port.md) (0.5.1)
+- [A restarted agent gave up its claims on the word of a restored etcd](bugs/claims-and-a-restored-etcd.md) (0.5.1)
+- [A claim that failed took effect all the same](bugs/claims-before-etcds-answer.md) (0.5.1)
+- [A lapsed claim was forgotten while it had players](bugs/forgotten-lapsed-claim.md) (0.5.1)
+- [A GameServer kept an address that its pod had lost](bugs/game-server-kept-its-address.md) (0.5.1)
+- [A killed container kept its successor's claim alive](bugs/killed-sharer-of-a-claim.md) (0.5.1)
+- [A leased port did not rest after a lapse](bugs/lapsed-port-did-not-rest.md) (0.5.1)
+- [A lapsed claim's dead target went on taking new players](bugs/lapsed-target-stayed.md) (0.5.1)
+- [The next container passed for a killed one](bugs/next-container-same-numbers.md) (0.5.1)
+- [Two running pods showed one address](bugs/pod-kept-a-stale-address.md) (0.5.1)
+- [A restart undid a confirmed release](bugs/release-undone-by-a-restart.md) (0.5.1)
+- [A rename or a moved port voided claims](bugs/renamed-claims.md) (0.5.1)
+- [A retired host's claims stayed in force](bugs/retired-hosts-claims.md) (0.5.1)
+- [A deleted pod's players reached the pod that got its address](bugs/reused-pod-address.md) (0.5.1)
+- [A rollout deleted a host's working agent](bugs/rollout-removed-a-working-agent.md) (0.5.1)
+- [A server id opened flows on another's claimed port](bugs/server-id-beside-a-claim.md) (0.5.1)
+- [A claim outlived its time after its agent's stall](bugs/stall-counted-twice.md) (0.5.1)
+- [A restarted agent confirmed another host's port](bugs/stored-claim-vouched-for.md) (0.5.1)
+- [A host never got back the ports of lapsed claims](bugs/lapsed-ports-never-returned.md) (0.5.1)
+- [A restarted container's claim ended after its 200](bugs/repeated-claim.md) (0.5.1)
+- [The agent claimed a new port for a dead pod](bugs/claim-for-a-dead-pod.md) (0.5.1)
+- [A restarted container's claim was ended by its starting agent](bugs/claim-met-a-restart.md) (0.5.1)
+- [A deleted pod did not restart its crashed agent](bugs/crash-in-a-grace-period.md) (0.5.1)
+- [A damaged claims.json lost or changed claims in silence](bugs/damaged-claims.md) (0.5.1)
+- [Renewals used up a port's targets](bugs/renewals-used-up-targets.md) (0.5.1)
+- [A fixed-port client's second match was not recorded](bugs/fixed-ports-second-match.md) (0.5.1)
+- [A killed container's datagrams waited for the next one](bugs/queued-for-the-next-container.md) (0.5.1)
+- [A server that was replaced as its agent stopped passed on its players](bugs/replaced-as-the-agent-stops.md) (0.5.1)
+- [Claims get 503 beside stale forwarders in two sites (K100)](bugs/claims-beside-stale-forwarders.md) (0.5.1)
+- [UDP flows did not follow their server to its first target](bugs/first-target.md) (0.5.1)
+- [A crashed match's players reached the next match at the same target](bugs/next-match-at-a-target.md) (0.5.1)
+- [A macvlan container's successor got its players](bugs/replaced-macvlan-container.md) (0.5.1)
+- [A server that claimed late lost its players at its restart](bugs/restart-after-a-late-claim.md) (0.5.1)
+
+### The kernel path and routers
+
+- [A forwarder whose firewall dropped players stayed announced](bugs/forwarders-firewall.md) (0.3.0)
+- [A forwarder that was frozen as a whole stayed announced](bugs/frozen-with-its-keeper.md) (0.3.0)
+- [A site with no BGP session counted as taking players](bugs/no-bgp-session.md) (0.4.0), superseded by [Asking BIRD whether a route is exported](asking-bird.md)
+- [A removed announcement, and a second agent's filter](bugs/removed-announcement.md) (0.3.0)
+- [A route with no next hop counted as announced](bugs/bird-next-hop.md) (0.5.1)
+- [A host did not notice the death of its only exit](bugs/own-exit-dies.md) (0.5.1)
+- [A narrow member of an ECMP group kept losing long packets](bugs/narrow-tunnel-ports.md) (0.5.1)
+
+### The game host's network
+
+- [The players of a removed address got no reset](bugs/a-removed-address.md) (0.4.0)
+- [A flush of the host's NAT changed a container's players' ports](bugs/flushed-nat.md) (0.4.0), superseded by [The agent maps ports itself, and no longer repairs the host's NAT](targets.md)
+- [Long IPv6 datagrams never reached a container with a narrow link](bugs/narrow-containers.md) (0.3.0)
+- [Losing the IPv6 route reset the IPv4 players](bugs/one-familys-route.md) (0.3.0)
+- [The route to one prefix closed every host](bugs/the-usual-route.md) (0.5.0)
+- [Replies that left a host in an unusual way](bugs/unusual-exits.md) (0.3.0)
+- [The UDP players of a vanished container got no error](bugs/vanished-containers.md) (0.4.0)
+- [A container's network that vanished closed its host](bugs/vanishing-bridges.md) (0.4.0)
+- [Hosts on a VLAN or a bridge](bugs/vlan-and-bridge-uplinks.md) (0.3.0)
+- [A wildcard UDP server's flows are never `established`](bugs/wildcard-and-firewall.md) (0.4.0)
+- [New flows moved open TCP connections to another container](bugs/burst-moved-tcp.md) (0.5.1)
+- [A killed container's players reached the next match](bugs/crashed-containers-players.md) (0.5.1)
+- [A disk that had been full lost the targets at a later restart](bugs/full-disk-lost-targets.md) (0.5.1)
+- [A player who joined during a release moved on to the next match](bugs/joined-during-a-release.md) (0.5.1)
+- [A claim with one family's target gave the other family's players to another server](bugs/one-familys-target.md) (0.5.1)
+- [Flows moved from the host's own server to a newly published container](bugs/own-server-then-published.md) (0.5.1)
+- [A released server's datagrams reached the next match's player](bugs/released-server-still-spoke.md) (0.5.1)
+- [After a restart, open TCP connections took their port's new target](bugs/restart-lost-tcp-targets.md) (0.5.1)
+- [A client that kept its port was sent to the last match](bugs/returning-clients-old-server.md) (0.5.1)
+- [A new match's first players got an error after its claim was granted](bugs/reused-address-refused.md) (0.5.1)
+- [A container with a bandwidth limit lost its players' datagrams](bugs/slow-arp-answers.md) (0.5.1)
+- [A new TCP connection reset an open one at the same target](bugs/twin-connection.md) (0.5.1)
+- [A container that vanished at its agent's restart hung its players](bugs/vanished-during-a-restart.md) (0.5.1)
+- [A renumbered container's UDP players hung for 30 s](bugs/renumbered-container.md) (0.5.1)
+- [A vanished container's listener ignored its reset](bugs/stale-reset-of-a-vanished-server.md) (0.5.1)
+- [A player inside a host's blackhole route heard nothing](bugs/blackholed-players.md) (0.5.1)
+- [A container's fragments were lost on a narrower host](bugs/container-wider-than-host.md) (0.5.1)
+- [A firewall's reload ended a published port's UDP flows](bugs/firewall-reload-ended-flows.md) (0.5.1)
+- [A later filter's class replaced the agent's note on a packet](bugs/later-ingress-filter.md) (0.5.1)
+- [The first players behind a new source check were refused late](bugs/new-source-check.md) (0.5.1)
+- [One filtered address closed a host to all games](bugs/one-filtered-address.md) (0.5.1)
+- [A readdressed container's players hung for 30 s](bugs/readdressed-container-hung.md) (0.5.1)
+- [A host stayed with an exit that got no replies out](bugs/some-exits-filtered.md) (0.5.1)
+- [NAT that spreads a port ended its quiet UDP flows](bugs/spread-port-forgets.md) (0.5.1)
+- [Two containers behind one gateway passed for one](bugs/two-servers-behind-a-gateway.md) (0.5.1)
+- [A redirected connection hung behind a firewall that drops untracked packets](bugs/untracked-redirect.md) (0.5.1)
+- [A client that came as its container returned was reset](bugs/client-of-a-returning-container.md) (0.5.1)
+- [A container that was replaced just after a restart passed on its players](bugs/targets-waited-for-the-hooks.md) (0.5.1)
+- [Three fixes that harmed other players](bugs/last-repairs-of-hosts.md) (0.5.1)
+- [A restarted agent took its own copy of a route for a way out](bugs/own-copy-of-a-route.md) (0.5.1)
+- [A container's link that was down for under a second reset TCP (K109)](bugs/brief-loss-of-a-containers-link.md) (0.5.1)
+- [A container behind a gateway is not missed (K64)](bugs/container-behind-a-gateway.md) (0.5.1)
+- [A firewall that rejects untracked packets ended redirected connections](bugs/rejected-redirect.md) (0.5.1)
+- [A reload after the agent's restart reset redirected connections](bugs/reload-after-a-restart.md) (0.5.1)
+- [A firewall's reload gave UDP players an error](bugs/reload-drew-errors.md) (0.5.1)
+- [A firewall was noticed late if the client resent seldom](bugs/seldom-resends.md) (0.5.1)
+- [A named target never learnt an IPv6 path's MTU from its fragments](bugs/too-big-for-fragments.md) (0.5.1)
+- [TCP players hung behind a source check that no probe finds](bugs/unheard-syn-acks.md) (0.5.1)
+- [A reply came from a mapped port's target](bugs/unnoticed-shaper.md) (0.5.1)
+
+### Operating a fabric
+
+- [Forwarders that took no players counted as a way in](bugs/closed-ways-in.md) (0.4.0)
+- [A dark name server held up an agent's stop](bugs/dark-name-server.md) (0.4.0)
+- [`drain --wait` said "drained" while players still came](bugs/drained-too-soon.md) (0.3.0)
+- [Drains that ran at once left no backend, or undid each other](bugs/drains-at-once.md) (0.4.0)
+- [A reload just after a start killed the agent](bugs/early-reload.md) (0.3.0)
+- [`backend add` refused a file with an inline list](bugs/inline-backends.md) (0.4.0)
+- [`site retire` retired nodes that its guard had not seen](bugs/retired-after-the-guard.md) (0.4.0)
+- [A log that nobody read hung the node](bugs/stalled-log.md) (0.3.0)
+- [`status` said that a site could be lost when it could not know](bugs/status-and-etcd.md) (0.3.0)
+- ["Can lose a site" said yes of the only relay](bugs/status-and-relays.md) (0.4.0)
+- [`status` said "no quorum" for a moment after a site's loss](bugs/status-while-seats-move.md) (0.4.0)
+- [A drained backend, an early `/ready` and a late release](bugs/three-small-leads.md) (0.4.0)
+- [Three faults under a real systemd](bugs/under-systemd.md) (0.5.0)
+- [`why` missed a retired host's players](bugs/why-after-retirement.md) (0.3.0)
+- [The runbook's way back from a lost etcd left the agents dead](bugs/beginning-anew.md) (0.5.1)
+- [A block of 190 s reset idle TCP connections](bugs/blocked-idle-tcp.md) (0.5.1)
+- [`backend add` gave a drained host new players](bugs/drained-host-new-backend.md) (0.5.1)
+- [A change of a service's first address hung UDP players](bugs/first-address.md) (0.5.1)
+- [A `udp_goodbye` with a line feed could not be applied](bugs/goodbye-line-feed.md) (0.5.1)
+- [`site remove` took some hosts' only exit](bugs/last-exit-site.md) (0.5.1)
+- [Each new agent let an address pass its limit](bugs/limit-after-restart.md) (0.5.1)
+- [A moved port sent open UDP flows to a second server](bugs/moved-port.md) (0.5.1)
+- [A new place for the id ended every open UDP flow](bugs/new-id-place.md) (0.5.1)
+- [`config reload` confirmed a file that the node never read](bugs/reload-of-a-copy.md) (0.5.1)
+- [A reload confirmed a new `copies`, and ignored it](bugs/reloaded-copies.md) (0.5.1)
+- [A removal and a drain together left no backend](bugs/removal-races-drain.md) (0.5.1)
+- [A change of the services made renewals fail](bugs/renewal-after-apply.md) (0.5.1)
+- [A lone restored member of etcd was asked for the services](bugs/services-of-a-stray-member.md) (0.5.1)
+- [`site add` ended the operator's own drains](bugs/site-add-drains.md) (0.5.1)
+- [`site retire` erased the drains and weights of the site's hosts](bugs/site-retire-drains.md) (0.5.1)
+- [A closed game's backend took a live game's players](bugs/stale-backend.md) (0.5.1)
+- [`status` said yes once a service's last host had died](bugs/status-without-backend.md) (0.5.1)
+- [A UDP client that knocks before the claim stayed refused](bugs/early-udp-client.md) (0.5.1)
+- [A new hardware address ended a live container](bugs/new-hardware-address.md) (0.5.1)
+- [A drain ended while a moved port still had players](bugs/drain-misses-a-moved-port.md) (0.5.1)
+- [An agent's restart began a drain's five minutes again](bugs/drain-through-a-restart.md) (0.5.1)
+- [A UDP flow followed another service's target](bugs/flow-followed-another-service.md) (0.5.1)
+- [`why` missed a starting forwarder's refusals](bugs/refusals-before-registration.md) (0.5.1)
+- [A renamed service's old flows ended at a handover, or moved to the new game](bugs/superseded-backends.md) (0.5.1)
+- [What `status` and the guards did not see](bugs/unseen-by-status.md) (0.5.1)
+
+### Security
+
+- [Another user could take an absent node's admin port](bugs/admin-port-strangers.md) (0.3.0)
+- [`certificates` never renewed the authority, and claims could fill etcd](bugs/authority-never-renewed.md) (0.3.0)
+- [A container could read the key from the handover socket](bugs/handover-strangers.md) (0.3.0)
+- [Refusals amplified a flood 7.6 times](bugs/answers-to-forged-packets.md) (0.5.1)
+- [A usual list of blocks gave every forwarder a false fault](bugs/blocked-trials.md) (0.5.1)
+- [An agent that restarted without etcd forgot the blocks](bugs/blocks-without-etcd.md) (0.5.1)
+- [A pod stayed public after its annotation was removed](bugs/pod-stayed-public.md) (0.5.1)
+- [A rename lifted a service's blocks](bugs/renamed-blocks.md) (0.5.1)
+- [A few stray datagrams closed every host](bugs/strays-close-hosts.md) (0.5.1)
+- [A table with a zeroed block read as whole](bugs/zeroed-table-blocks.md) (0.5.1)
+- [A new firewall rule does not stop a container's open TCP connection](bugs/ban-misses-open-tcp.md) (0.5.1)
+- [Members that join an etcd after `--force-new-cluster` can differ from it](bugs/regrown-etcd.md) (0.5.1)
+- [Newcomers to a claimed port were refused while its agent restarted](bugs/claimants-restart.md) (0.5.1)
+- [A drain does not keep out a stranger who has seen the server's id](bugs/seen-server-id.md) (0.5.1)
+- [Forged SYNs drew a minute of probes](bugs/probes-of-forged-syns.md) (0.5.1)
+- [A replay of a startup forwarder's datagram doubles nothing](bugs/replayed-passed-packets.md) (0.5.1)
+
+### Speed and memory
+
+- [The benchmark counted echoes as changed packets](bugs/benchmark-counts.md) (0.5.1)
+
+### The drill and the simulator
+
+- [A drill said "held" though players were late](bugs/excused-misses.md) (0.4.0), superseded by [A drill with an excused miss is not held](excused-is-not-held.md)
+- [Two false alarms on reused 5-tuples](bugs/false-alarms-on-reused-tuples.md) (0.3.0)
+- [The drill passed runs that broke a promise](bugs/waits-behind-a-cut.md) (0.3.0)
+- [The drill took the product's word for an overload](bugs/busy-was-its-own-excuse.md) (0.5.1)
+- [The lab damaged replies through another site's exit](bugs/lab-replies-checksum.md) (0.5.1)
+- [Two drills' reports differed from their histories](bugs/reports-against-histories.md) (0.5.1)
+- [A doubled datagram in the simulator](bugs/simulated-replay-marks.md) (0.5.1)
+
+### Tests, reviews and the build
+
+- [`kernel.placement` failed by chance: the router lost the datagram](bugs/placement-by-chance.md) (0.5.0)
+- [The test of tunnels failed by chance](bugs/tunnel-test-route.md) (0.4.0)
+- [A test of the agent's repairs failed by chance](bugs/flushed-rules-by-chance.md) (0.5.1)
+- [The trial of limits refused its own ordinary players](bugs/trial-of-limits.md) (0.5.1)

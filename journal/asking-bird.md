@@ -1,6 +1,6 @@
 # Asking BIRD whether a route is exported
 
-A drain's guard [inferred a BGP session](no-bgp-session.md) from the kernel's list of TCP sockets. It could not see a filter that drops the route, or a session that had always been down at a daemon with no user of its own.
+A drain's guard [inferred a BGP session](bugs/no-bgp-session.md) from the kernel's list of TCP sockets. It could not see a filter that drops the route, or a session that had always been down at a daemon with no user of its own.
 The guard then let the last working route go. `KnownIssueBgpSessions` showed the second.
 
 The forwarder now asks BIRD's control socket: `show protocols`, and `show route exported` for each established session until every anycast address is covered. The heartbeat has a bit for the answer, since a command often cannot reach other forwarders' admin ports.

@@ -76,7 +76,7 @@ In the later Kestrel run 22% of the resets were still late, and the verdict came
 | Not built | Why |
 |---|---|
 | Reset on the cached route alone | One lost straggler can keep a stale route fresh. Comparing sequence numbers would make a wrong reset unlikely, and not impossible. |
-| Send the moved packet with the question, and let the gate check and deliver it in one step | It would save two of five messages and two waits, so that knocks could go. But a stale vote would then bring a live packet to a wrong host, which counts as [a stray](strays.md). |
+| Send the moved packet with the question, and let the gate check and deliver it in one step | It would save two of five messages and two waits, so that knocks could go. But a stale vote would then bring a live packet to a wrong host, which counts as [a stray](bugs/strays.md). |
 | Put off a round of probes while answers still stream in | Behind a slow router the clients' own packets look the same, and the silent ones would be reset late. |
 
 ## The agent

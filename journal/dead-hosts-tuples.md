@@ -1,11 +1,11 @@
 # Votes that no longer turn players away
 
 Nobody can release a dead host's votes, so they stood for up to 280 s. They refused three kinds of player: one who came back on that host's tuple, one whose tuple had a
-stale vote there, and anybody, once they filled the table. [The acquitter](stale-votes.md) helped only with a retired host's votes that had no route.
+stale vote there, and anybody, once they filled the table. [The acquitter](bugs/stale-votes.md) helped only with a retired host's votes that had no route.
 
 ## A new ISN is a new connection
 
-Passing a host that is only dead [proved unsafe](data-at-a-second-server.md), and 0.4.0 passes only a retired one.
+Passing a host that is only dead [proved unsafe](bugs/data-at-a-second-server.md), and 0.4.0 passes only a retired one.
 
 A home now grants a SYN beside a dead host's vote if that vote has not seen its ISN. Any two quorums meet, so one ISN still wins for one host only. The verdict plays no part in that
 argument; it only keeps a stray SYN from taking a live connection's tuple. The model has it as `NEW_ISN=1`.

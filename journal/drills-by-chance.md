@@ -1,6 +1,6 @@
 # The drills that failed by chance, run again
 
-After the fixes of 0.4.0 for [lost datagrams](lost-datagram-at-return.md), [lost offers](lost-offers.md) and splits, eight drills that used to fail now and then were run one at a time, on three cores of a busy machine.
+After the fixes of 0.4.0 for [lost datagrams](bugs/lost-datagram-at-return.md), [lost offers](bugs/lost-offers.md) and splits, eight drills that used to fail now and then were run one at a time, on three cores of a busy machine.
 
 | Drill | Runs | Failed |
 |---|--:|--:|

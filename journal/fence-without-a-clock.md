@@ -1,6 +1,6 @@
 # Trying to keep a lone site's hosts running
 
-A site that hears neither a majority nor etcd for 90 s [resets its players](fence-without-a-quorum.md). The model-labelled review of known bugs objected that this is needed only because tuples are given away by the clock. We tried three ways round it in `spec/fence.pml`.
+A site that hears neither a majority nor etcd for 90 s [resets its players](bugs/fence-without-a-quorum.md). The model-labelled review of known bugs objected that this is needed only because tuples are given away by the clock. We tried three ways round it in `spec/fence.pml`.
 
 | Attempt | Result |
 |---|---|

@@ -17,7 +17,7 @@ A copy says which are in use, so that the new home starts their 160 s again. Tha
 If the deposits were lost too, the rebuild waited until the host was forgotten, and then opened the tuple. A home now takes any UDP tuple that it hears of in that wait for the retired host's.
 So a newcomer that was refused in the wait, and keeps its port, must also pause before it is served, unless `udp_timeout_ms` is set.
 A tester lost those presumed votes by restarting two homes in the wait. A home that is behind now sends them to a new one, in pages that count for no catch-up. If all forwarders restart at once they go, but the stewards then begin the 160 s again.
-That leaves a gap if all of a shard's homes restart together in the wait, before [etcd lists](closed-tuples.md) the tuple, and a steward that is not among them runs on.
+That leaves a gap if all of a shard's homes restart together in the wait, before [etcd lists](bugs/closed-tuples.md) the tuple, and a steward that is not among them runs on.
 
 **Not taken: telling a new socket by its IP ids or flow label.** An unconnected socket's ids jump, NATs rewrite them, and a session may go on from a new socket on its port. A wrong guess would be a second server.
 
@@ -25,7 +25,7 @@ Tests: `ADeadHostsUdpTuple`.
 
 ### What no rule can stop
 
-If the homes and their deposits are lost together once the host is forgotten, and [etcd's list](closed-tuples.md) lacks the tuple, or if the fabric starts anew, no node has a record of the flow. Its next datagram is then byte for byte a new flow's first,
+If the homes and their deposits are lost together once the host is forgotten, and [etcd's list](bugs/closed-tuples.md) lacks the tuple, or if the fabric starts anew, no node has a record of the flow. Its next datagram is then byte for byte a new flow's first,
 and a fabric that refused it would refuse all UDP. `KnownIssueADeadHostsUdpTuple.StaysClosedThoughEveryNodeLosesItsMemory` runs both.
 
 ## A TCP client never left a host that was no use to it

@@ -31,9 +31,9 @@ A model-labelled reader who wrote none of this checked the arguments.
 
 | Way out | Result |
 |---|---|
-| The gate holds back a tuple's next flow | [Built](errors-on-their-way.md). It cures the error's trip, with or without marks. |
+| The gate holds back a tuple's next flow | [Built](bugs/errors-on-their-way.md). It cures the error's trip, with or without marks. |
 | The site knows that it has sent its clients away | [Built](sent-away.md). It cures most of the simulator's two visits. |
-| Fingerprints show late copies | [Built](late-copies.md), for those that the same forwarder has seen. |
+| Fingerprints show late copies | [Built](bugs/late-copies.md), for those that the same forwarder has seen. |
 | No pause of 250 ms counts toward a UDP stay, unless the ids run on | Built, and not kept. See below. |
 | A ping from the service address shows where a UDP client is routed | Not built. Many clients answer none, and the reply may reach another forwarder. |
 

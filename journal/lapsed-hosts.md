@@ -3,7 +3,7 @@
 ## The problem
 
 A dead host's UDP tuple stays closed while its client sends, since no datagram shows whether it is of the old flow. But the host's tombstone went after 160 s whatever its clients did, and from then on no rebuild knew that anything was missing.
-Four mechanisms each saved some of those votes: [a list of 2,048 tuples in etcd](closed-tuples.md), deposits for forgotten hosts, the "leftovers" of old ledgers with their waits of 10 and 30 s, and pages of presumed votes between homes that were behind.
+Four mechanisms each saved some of those votes: [a list of 2,048 tuples in etcd](bugs/closed-tuples.md), deposits for forgotten hosts, the "leftovers" of old ledgers with their waits of 10 and 30 s, and pages of presumed votes between homes that were behind.
 Two expected failures showed the second server that was left: a full list beside late ledgers, and the loss of every node's memory.
 
 ## The rule
@@ -38,7 +38,7 @@ Measured with real sockets and etcd, in one run: 0.4.0 had forgotten a rebooted 
 
 ## Cost
 
-A shard that loses most homes, their ledgers and their deposits beside a retired host refuses new UDP flows for 160 s. [The earlier entry](closed-tuples.md) rejected that, but a second server is worse than a refusal.
+A shard that loses most homes, their ledgers and their deposits beside a retired host refuses new UDP flows for 160 s. [The earlier entry](bugs/closed-tuples.md) rejected that, but a second server is worse than a refusal.
 A ledger that comes late still ends the wait, unless the holder in between has restarted too. The tombstone of a host with such a client stays in etcd, and is written twice in place of once.
 
 One old refusal went with the machinery: an old ledger no longer closes a forgotten host's tuples again.

@@ -1,6 +1,6 @@
 # Three restores of etcd that went unnoticed
 
-Release 0.4.0 listed each as a known issue with an expected failure. [Its](restored-etcd.md#what-is-left) [journal](restored-member.md#a-member-that-was-forced-apart) showed for two of them that a harmless run looks the same.
+Release 0.4.0 listed each as a known issue with an expected failure. [Its](restored-etcd.md#what-is-left) [journal](bugs/restored-member.md#a-member-that-was-forced-apart) showed for two of them that a harmless run looks the same.
 That was true, but a wrong answer ranks above a refusal, so the harmless run now pays.
 
 ## A member that was forced apart

@@ -1,7 +1,7 @@
 # A ledger that outlives the forwarder
 
 Found by a model-labelled review of 0.3.0. When a host died and most of a shard's homes crashed before they could deposit, nothing knew that host's tuples.
-The rebuild waited, and [refused everybody for minutes](long-refusals.md). So it did after crashes that came too fast for [heirs](heirs.md).
+The rebuild waited, and [refused everybody for minutes](bugs/long-refusals.md). So it did after crashes that came too fast for [heirs](heirs.md).
 
 ## Which evidence will do
 
@@ -71,7 +71,7 @@ A first version named only the last line. That failed when two siblings crashed 
 Random crashes of four siblings then still ended in refusals in 7 of 399 runs, and now in none (`LedgersOfSiblings`). A holder that had just fallen silent or been replaced is left out of its site's reports,
 so the site looked caught up. The steward then added a forwarder, which drops the older lines, or a lender freed its chain. Both now ask that the reports include the holder, and so wait a little longer.
 
-A home that has caught up from a ledger alone also probes for a dead host's clients, as [every seat that catches up](silent-clients-through-restarts.md) now does. Test: `SilentClients.AreResetThoughTheirVotesComeFromALedger`.
+A home that has caught up from a ledger alone also probes for a dead host's clients, as [every seat that catches up](bugs/silent-clients-through-restarts.md) now does. Test: `SilentClients.AreResetThoughTheirVotesComeFromALedger`.
 
 The cost is up to eight lines for each seat that has moved, in a seating that every node reads, until the site next adds a forwarder.
 At the limits, with 1,024 forwarders and no two seats alike, a seating is 683 kB, and etcd accepts 1.5 MB (`RegistryTest.TheLargestSeating*`).
@@ -129,6 +129,6 @@ Tests: `Ledgers`, `Ledger`, `LedgerFileTest` and `Seating.ALine*`. The expected 
 - Forwarders that lose their machines, or their files, within half a second of the death (`KnownIssueLostHomes`).
 - The same holds for any sibling that has had the seat in between, and for a seat that has passed through more than eight.
 - An old ledger still closes a lapsed tuple again if no other home is witness enough, as when they have restarted too (`KnownIssueOldLedgers`).
-  To trust [etcd's list](closed-tuples.md) over the ledger would cure that. It was not done: the list may have been full, or the one home that heard the client may have lacked etcd, and a wrong guess is a second server.
-- If the agents restart too, and the ledger comes more than 10 s after a sibling began to wait, only [etcd's list](closed-tuples.md) keeps a forgotten host's UDP clients from a second server. So it is if the rebuild begins over 30 s after the agents' restart.
+  To trust [etcd's list](bugs/closed-tuples.md) over the ledger would cure that. It was not done: the list may have been full, or the one home that heard the client may have lacked etcd, and a wrong guess is a second server.
+- If the agents restart too, and the ledger comes more than 10 s after a sibling began to wait, only [etcd's list](bugs/closed-tuples.md) keeps a forgotten host's UDP clients from a second server. So it is if the rebuild begins over 30 s after the agents' restart.
   `KnownIssueLateLedgers` shows it with the list full. To wait until the ledger comes would refuse every UDP flow whenever a machine is lost for good.

@@ -25,4 +25,4 @@ A case is a limit only if two runs need different answers, and look the same to 
 - **A source check in only one family or protocol.** The agent could test each, so the two runs need not look the same.
 - **A container behind a gateway that vanishes.** One that has answered before and then stops does not look like one that never answers.
 
-Neither is a limit merely because the agent does not ask today. Each has had an attempt that failed, since it would have harmed sound hosts: [a probe to the anycast address](source-checks.md), and [asking the container's sockets](container-behind-a-gateway.md).
+Neither is a limit merely because the agent does not ask today. Each has had an attempt that failed, since it would have harmed sound hosts: [a probe to the anycast address](source-checks.md), and [asking the container's sockets](bugs/container-behind-a-gateway.md).

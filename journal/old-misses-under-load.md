@@ -22,7 +22,7 @@ A forwarder that stalls again and again is now [relieved](relief.md), and its ro
 
 ## Resets were later in a large fabric
 
-The suspect was the clock that crawled whenever a node's timers were late, which [has been mended](one-slow-monitor.md). With 72 simulated forwarders that wait 45 ms for their cores, the resets are within 100 ms of those with three.
+The suspect was the clock that crawled whenever a node's timers were late, which [has been mended](bugs/one-slow-monitor.md). With 72 simulated forwarders that wait 45 ms for their cores, the resets are within 100 ms of those with three.
 The run on 74 machines could not be repeated. Test: `StarvedMonitors.AreNoLaterInALargeFabric`.
 
 ## Over 3.3 times capacity
@@ -41,7 +41,7 @@ Neither is a cure. Test: `KnownIssueOverload.NobodyIsUnansweredThoughRefusalsAlo
 
 ## Late resets that nobody had traced
 
-Those on full cores and among stuttering nodes fit [the slow monitor](one-slow-monitor.md), but their runs were not kept. The 87 UDP errors after a stall were not run again.
+Those on full cores and among stuttering nodes fit [the slow monitor](bugs/one-slow-monitor.md), but their runs were not kept. The 87 UDP errors after a stall were not run again.
 
 Seed 9401150 has two faults. A site's votes lag, so it lowers its route, and 80 ms later the fabric splits. For 1.1 s after such a lowering, a pause of 250 ms in a client's packets may hide a visit to another site, and restarts the proof that it is cut off.
 Without that rule the seed passes. A campaign of 700 cuts was no better and no worse without it. The rule stays, since it guards against a wrong reset. Test: `KnownIssueStalls.ASplitJustAfterALagResetsItsClientsInTime`.

@@ -1,6 +1,6 @@
 # A target has one claimant
 
-**Problem.** A container outlives its match, and the next match claims another port for the same target. The agent saw the same claims and packets as for one server with two matches, and [guessed](next-match-at-a-target.md) by whether a player had found the target closed. So a quiet player reached the next match, and a server of many matches lost the players who sent during its restart.
+**Problem.** A container outlives its match, and the next match claims another port for the same target. The agent saw the same claims and packets as for one server with two matches, and [guessed](bugs/next-match-at-a-target.md) by whether a player had found the target closed. So a quiet player reached the next match, and a server of many matches lost the players who sent during its restart.
 
 **Choice.** The claim says which it is. Another server's claim of a target gets 409 while the first is in force, and ends its UDP flows once that has lapsed. Claims that all say `shared` do neither. The book decides this as it does for a port, so the flows have ended, in the file too, before the answer.
 

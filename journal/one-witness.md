@@ -92,4 +92,4 @@ site, its empty seats could be the bar, which saves the first step. But a home o
 | Ask any host for its minimum before each reset | It should close the gap, since a rebuild has raised them all. But it adds a message to each of a site's 5 million resets, and agents of 0.1.0 cannot answer. |
 | A lease from etcd for answering lookups | Resets would stop when etcd does. |
 
-So it stays open in the model. The code [now asks the hosts](partial-evidence.md#two-stale-forwarders-that-hear-no-other) where a site is seen to be divided. The model did change: most of its runs had checked a stricter rebuild than the code's, and now all check the code's.
+So it stays open in the model. The code [now asks the hosts](bugs/partial-evidence.md#two-stale-forwarders-that-hear-no-other) where a site is seen to be divided. The model did change: most of its runs had checked a stricter rebuild than the code's, and now all check the code's.

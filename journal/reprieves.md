@@ -26,9 +26,9 @@ A wrong guess: the first model let only one site change in each tick, and so fou
 
 ## Bugs that longer outages brought out
 
-A startup forwarder [resets a stuck client](stuck-clients.md) for whom it has had no route for 5.5 s. Two random runs showed that it may simply never have got a live host's list. In one its table was full, so fetched routes now pass the limit, as a rebuild's votes do. In the other it was never told the route, as happens if the sibling that fetches that shard is dead. It now asks every host for that tuple, 30 times, before it gives up.
+A startup forwarder [resets a stuck client](bugs/stuck-clients.md) for whom it has had no route for 5.5 s. Two random runs showed that it may simply never have got a live host's list. In one its table was full, so fetched routes now pass the limit, as a rebuild's votes do. In the other it was never told the route, as happens if the sibling that fetches that shard is dead. It now asks every host for that tuple, 30 times, before it gives up.
 
-In the third reboot of a test, a startup forwarder found all its paths broken for 13 s at a time. Its wall clock had been behind twice, and it had [skipped](outdated-numbers.md) to the very numbers that the second process had used. Those were not too old, so its peers dropped them as repeats and said nothing. Any dropped datagram of a startup forwarder now draws `Outdated`, with its channel. The sender skips only if that names a number which it has not used itself, so a copy made by the network moves nothing.
+In the third reboot of a test, a startup forwarder found all its paths broken for 13 s at a time. Its wall clock had been behind twice, and it had [skipped](bugs/outdated-numbers.md) to the very numbers that the second process had used. Those were not too old, so its peers dropped them as repeats and said nothing. Any dropped datagram of a startup forwarder now draws `Outdated`, with its channel. The sender skips only if that names a number which it has not used itself, so a copy made by the network moves nothing.
 
 ## Tests
 

@@ -38,10 +38,10 @@ A TCP client that reconnects from one port within 20 s is now refused if the por
 
 - A container with no device on the host is known only by its hardware address. Its successor may get packets for up to 0.6 s, since one late answer no longer stops them.
 
-Later entries cover [a server on the host](successor-on-the-host.md), [an agent that has stopped](replaced-as-the-agent-stops.md) and [marks](mark-lost-in-a-restart.md).
+Later entries cover [a server on the host](bugs/successor-on-the-host.md), [an agent that has stopped](bugs/replaced-as-the-agent-stops.md) and [marks](bugs/mark-lost-in-a-restart.md).
 
 ## Regressions
 
-The tester of this change found five cases that 0.5.0 served. Four have entries: [a restarted container's claim](repeated-claim.md), [an early UDP client](early-udp-client.md), [a new hardware address](new-hardware-address.md) and [a renumbered container](renumbered-container.md).
+The tester of this change found five cases that 0.5.0 served. Four have entries: [a restarted container's claim](bugs/repeated-claim.md), [an early UDP client](bugs/early-udp-client.md), [a new hardware address](bugs/new-hardware-address.md) and [a renumbered container](bugs/renumbered-container.md).
 
-The fifth is [the upgrade of a masquerading port](masqueraded-in-an-upgrade.md).
+The fifth is [the upgrade of a masquerading port](bugs/masqueraded-in-an-upgrade.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With address affinity, only two forwarders knew an address's host until that host had spoken: the home that asked, and [the arbiter](first-choices.md). A host speaks of a TCP client only after its handshake.
+With address affinity, only two forwarders knew an address's host until that host had spoken: the home that asked, and [the arbiter](bugs/first-choices.md). A host speaks of a TCP client only after its handshake.
 If the arbiter died in that time, a second connection at a third site got another host. With placement anywhere there was no arbiter, so sites that differed on the hosts chose differently.
 
 ## Options

@@ -6,7 +6,7 @@
 The drill's relay now answers for the kernel of an agent that is starved or slow to start. It can do so only at the wide-area address, so a monitor asks there too after 200 ms with no answer.
 Nothing answers during an `agent_restart`'s stated time, or on several machines.
 
-**Three were the product's:** [a monitor that heard no kernel](one-slow-monitor.md), [late reports](late-reports.md) and, for the hangs, [a stale queue](stale-queue.md). None is proved to have struck in those old runs.
+**Three were the product's:** [a monitor that heard no kernel](bugs/one-slow-monitor.md), [late reports](bugs/late-reports.md) and, for the hangs, [a stale queue](bugs/stale-queue.md). None is proved to have struck in those old runs.
 
 ## The run
 

@@ -1,6 +1,6 @@
 # The agent maps ports itself, and no longer repairs the host's NAT
 
-**The problem.** Netfilter forgets flows after a rest or a flush, and takes a server's next packet for the start of another. The agent [polled to put the entries back](flushed-nat.md).
+**The problem.** Netfilter forgets flows after a rest or a flush, and takes a server's next packet for the start of another. The agent [polled to put the entries back](bugs/flushed-nat.md).
 Eleven expected failures showed that no amount of polling closes that race, and 20 flushes reset 2 of 120 busy connections.
 
 **The rule.** Each port has a target, named or learnt, and the programs at the tc hooks map packets both ways. Their maps are only a cache.

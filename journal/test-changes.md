@@ -260,9 +260,9 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | Four `YoungClientsTest` cases follow [the later shutting](loss-probes.md#shutting-it-only-once-the-client-is-heard). None demands a shut window before the client is heard, and one demands it at 800 ms, not 900. No release had the old demands. | `test_a_young_far_connection_is_under_a_second_late` is unchanged. |
 | The lab's UDP clients write Linux's marks, which a fix needs. | `udp-without-marks` and half of the seeds run without. `AUdpFlowWithNoMarksInheritsNoStay` shows what the fix then misses. |
 | Two expected failures demanded that a young client without SACK, or with a delayed ACK, is at most 1 s late. As ordinary tests they demand that the agent sends it nothing, and a delay under 2 s. In six runs on a busy machine the first was 898 to 993 ms late, and the second 960 to 1,024 ms. | Nothing. The old demand would pass or fail by chance, so it can be neither kind of test. |
-| With 140,000 UDP flows, the server read 250 datagrams a round. It now reads until it has heard the round's 250 senders, so [datagrams that come twice](first-datagram-twice.md) no longer fail the test. Its limits and its demand on sources stand. | `CrowdedDatagrams` covers the cause that was traced later, and `KnownIssueFirstDatagrams` one that is left. The test also has a lab of its own now. |
+| With 140,000 UDP flows, the server read 250 datagrams a round. It now reads until it has heard the round's 250 senders, so [datagrams that come twice](bugs/first-datagram-twice.md) no longer fail the test. Its limits and its demand on sources stand. | `CrowdedDatagrams` covers the cause that was traced later, and `KnownIssueFirstDatagrams` one that is left. The test also has a lab of its own now. |
 | `test_a_firewall_behind_a_shaper_is_noticed` waits 0.5 s for the agent to find the shaper. As an expected failure it did not wait. | Nothing. No test has a firewall in a shaper's first moments. |
-| The test of a forwarder on a full btrfs demanded that it had a ledger there. It now demands that it has none, since [one stalled it](state-dir-faults.md). No release had the old demand. | It must still live and serve. The new form fails on the code that kept the ledger. |
+| The test of a forwarder on a full btrfs demanded that it had a ledger there. It now demands that it has none, since [one stalled it](bugs/state-dir-faults.md). No release had the old demand. | It must still live and serve. The new form fails on the code that kept the ledger. |
 
 ### Weaker, with a twin
 
@@ -297,7 +297,7 @@ in which the old answer is wrong, and the old demand stays as an expected failur
 | `test_a_server_sees_no_error_while_its_agent_is_away` restarted two agents in any order, and awaited one. It failed now and then on busy cores. | The awaited one goes last. The demands and waits are the same. |
 | The answer to a probe must not reach a server that may have only a SYN cookie. | It must arrive with the one number that the cookie takes. A test with Linux shows that nobody is reset. |
 | `Burst.ThatFillsTheRouteCache...` told bare ACKs apart by their numbers, which the gate now sets before a server has spoken. | Each carries a byte. The demand on servers and order is the same. |
-| The kernel tests' echo server had the usual buffer, and [its own drops](lost-datagram-at-return.md#scattered-losses) counted as the fabric's. | It has 16 MB, and still no datagram may be lost. So no test shows that a forwarder's backlog can overflow a server with the usual buffer. |
+| The kernel tests' echo server had the usual buffer, and [its own drops](bugs/lost-datagram-at-return.md#scattered-losses) counted as the fabric's. | It has 16 MB, and still no datagram may be lost. So no test shows that a forwarder's backlog can overflow a server with the usual buffer. |
 | `test_a_node_that_returns_while_a_guard_waits...` needed a node to start within the guard's 2.5 s. | The command is stopped meanwhile. All four cases still fail on 44b07a5e. |
 | The expected failure of a client that resends seldom would have passed after a handshake of 200 ms. | It resends 100 ms sooner. The limit of 2 s is the same. |
 

@@ -6,7 +6,7 @@ In 0.5.1 a client that went on sending kept its flow for ever. A dark site looks
 With one of four sites dark and 3,000 new flows a second, the healthy sites refused every new UDP player from 350 s on: 72,823 in 25 s, while at most 1,299 flows were open.
 The same rule shut a console out for good, since its retries after its server's end counted as the old flow.
 
-Five mechanisms served that rule, and two known issues were left: [shed flows](shed-flows.md), [stranded clients](forgotten-flows.md), the [vigils and the filter of sought hosts](lapsed-hosts.md), and [blocked flows](blocked-flows-expired.md).
+Five mechanisms served that rule, and two known issues were left: [shed flows](bugs/shed-flows.md), [stranded clients](bugs/forgotten-flows.md), the [vigils and the filter of sought hosts](lapsed-hosts.md), and [blocked flows](bugs/blocked-flows-expired.md).
 
 ## The rule
 

@@ -6,7 +6,7 @@ All were found by model-labelled testers, or in campaigns of the simulator.
 |---|---|
 | A host that loses 70 to 85% of what is sent to it stays alive, and a few players wait up to 11 s. Their packets are lost on its link, and TCP backs off. A verdict by the rate of loss would be a guess, and would reset the players who get through. | `KnownIssueWays.NobodyHangsAtAHostThatLosesMostOfWhatItIsSent` |
 | With most hosts and every seated forwarder dead, forwarders with new numbers get no seats until the hosts are retired by hand. They see what new nodes see that a firewall shuts out, and those must take nothing. A challenge through etcd would not tell the two apart, since the old nodes may have lost etcd by the same cut: `Strangers.TakeNothing*` is that twin. | `KnownIssueStrangers.GetSeatsThoughMostHostsAndEverySeatedForwarderAreDead` |
-| Quiet UDP flows were reset up to 90 ms late as a site came back from a power cut. [Traced since](a-verdict-undone.md). | `ASitesForwardersReturnFirst.AndQuietFlowsAreResetInTime` |
+| Quiet UDP flows were reset up to 90 ms late as a site came back from a power cut. [Traced since](bugs/a-verdict-undone.md). | `ASitesForwardersReturnFirst.AndQuietFlowsAreResetInTime` |
 | With one site of three dead, a forwarder restarts 0.7 or 1.5 s later. UDP flows that had been offered to the dead hosts are refused after up to 2.9 s. The verdict needs both sites that are left, and the new monitor must first listen for 1,150 ms. No cure was built. | `KnownIssueDeadlines.AUdpFlowIsAnsweredInTimeThoughAForwarderRestartsAfterASiteOfThreeDies` |
 
 ## Seeds that have been traced
@@ -20,8 +20,8 @@ Any change to the protocol gives a seed another run, so each of these has a scri
 | 97019075 (`cut`): a late answer | The same. Its third try came 13 ms short. | The same |
 | 97013703 (`cut`): a late answer | A steady flow on such a tuple was moved after 1.1 s to another site of its side, where its stay began anew. The sites could share a stay; that was not built. | `AUdpFlowThatMovesWithinItsSideOfASplitIsAnsweredInTime` |
 | 97002798 (`one-fault`): a late answer | Its first round died with a site, and its second needed one that lagged. The lookup that followed raised no bar, and so was repeated. Fixed; a far client can still be some 10 ms late. | `OneWithNoTimeForAnotherRoundIsBarredByItsNextLookup` |
-| 97006476 (`long`): an address out of reach | [A startup forwarder gave it to a relay](startup-forwarders-ways.md). | `ADetourToAHostThatOnlyItsHeartbeatsHaveNamedUsesNoLocalAddress` |
-| 97005653 (`race`): a TCP refusal | [A flood had taken a host's places](last-chances-at-the-gate.md), and a failure forbade a deferral. | `FloodOfSmallHosts.ThatIsOverRefusesNobodyAfterAFailure` |
+| 97006476 (`long`): an address out of reach | [A startup forwarder gave it to a relay](bugs/startup-forwarders-ways.md). | `ADetourToAHostThatOnlyItsHeartbeatsHaveNamedUsesNoLocalAddress` |
+| 97005653 (`race`): a TCP refusal | [A flood had taken a host's places](bugs/last-chances-at-the-gate.md), and a failure forbade a deferral. | `FloodOfSmallHosts.ThatIsOverRefusesNobodyAfterAFailure` |
 | 97021091 (`mixed`): a wrong UDP reset | A client with no marks sent one packet to a cut-off site, where its tuple's last flow had stayed. The checks give that no name if the new flow is under a second old. | `AUdpFlowWithNoMarksInheritsNoStay` |
 
 These were traced later, and are all open.
@@ -41,7 +41,7 @@ These are runs of commit ef945ac.
 | Seed | Cause | Script |
 |---|---|---|
 | 8000469 (`overlap`): a wrong TCP reset | The client answered a probe at its host. [Fixed](sent-away.md). Seed 8000949 no longer breaks at that commit, and was not traced. | `Stay.AtALoweredSiteEndsWithAnyProbeThatIsNotAnswered` |
-| 99007234 (`cut`): a late answer | Its IPv4 ids began 234 behind its tuple's last flow's, and passed for [late copies](late-copies.md). Fixed. | `ASparseFlowIsRefusedWhicheverIdsItDraws` |
+| 99007234 (`cut`): a late answer | Its IPv4 ids began 234 behind its tuple's last flow's, and passed for [late copies](bugs/late-copies.md). Fixed. | `ASparseFlowIsRefusedWhicheverIdsItDraws` |
 | 99000355 (`cut`): a late answer | A sparse flow began 34 ms into an even split, too early to be sure that no host beyond had admitted it. None of its tries came near the end of its 2 s. | `ASparseUdpFlowThatALagHoldsUpUntilASplitIsAnsweredInTime` |
 | 99002160 (`cut`): a UDP reset, 18 ms late | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
 
@@ -53,8 +53,8 @@ These are runs of commit 44b07a5e. From seed 140000000, 23 of 4,000 broke a prom
 | 77000278 (`overlap`): three late answers | Sparse flows began as a split did, or in a stall just before. A repair that came just before their second tries would not have crossed the long links yet, so the third drew the error. | `AUdpFlowThatBeginsAsFarSitesSplitIsAnsweredInTime` |
 | 140000180 and 140001008 (`long`): wrong UDP resets | The network took copies of a live flow's datagrams across a split, where they looked like a sparse client. | `AUdpFlowOutlivesCopiesOfItsOwnDatagramsAcrossASplit` |
 | 140003346 (`long`): a wrong TCP reset | A client with no marks was served between two visits. The probe that it missed came too soon after a bare ACK to count. | `AClientThatVisitsACutOffSiteTwiceGoesOn` |
-| 140002651 (`site-loss`): a UDP refusal in a calm | Two rounds tied beside a dark site. [Fixed](ties.md#far-sites-beside-a-dark-one). | `Ties.OfFarSitesBesideADarkOneRefuseNobody` |
-| 140000357 (`one-fault`): a late TCP refusal | [Fixed](second-syn-in-a-lag.md). | `AFarClientsSecondSynIsRefusedInTimeInALag` |
+| 140002651 (`site-loss`): a UDP refusal in a calm | Two rounds tied beside a dark site. [Fixed](bugs/ties.md#far-sites-beside-a-dark-one). | `Ties.OfFarSitesBesideADarkOneRefuseNobody` |
+| 140000357 (`one-fault`): a late TCP refusal | [Fixed](bugs/second-syn-in-a-lag.md). | `AFarClientsSecondSynIsRefusedInTimeInALag` |
 | 140001363 (`cut`): a late UDP reset | The router moved the client between its site's forwarders. | `AClientThatChangesForwarderInASplitIsResetInTime` |
 | 140003508 (`one-fault`): an answer after 2,004 ms | Its first try's round died with a site, and its second met a lag. | `AUdpFlowWhoseFirstTryDiesWithASiteIsAnsweredInTime` |
 

@@ -4,7 +4,7 @@ The wire's version changed, so the whole fabric restarts once. The changelog's s
 
 | Run | Result |
 |---|---|
-| `tests/upgrade/run OLD NEW`: 24 nodes under load | 3,413 connections survived and none was reset. 470 new ones were refused while the forwarders rebuilt, and it exits with 1 for [the late answers in its gap](upgrade-steps.md#late-answers-in-the-gap). |
+| `tests/upgrade/run OLD NEW`: 24 nodes under load | 3,413 connections survived and none was reset. 470 new ones were refused while the forwarders rebuilt, and it exits with 1 for [the late answers in its gap](bugs/upgrade-steps.md#late-answers-in-the-gap). |
 | Real sockets, BIRD and tc programs: six forwarders, three hosts, 96 sessions of TCP and UDP, half of them quiet | All went on, with a worst delay of 1.3 s. A weight and a claim were kept. |
 | The same with the forwarders killed, with one left running, and with `state_dir` on a disk | All went on. |
 | The same with published ports behind a firewall like Docker's, with `redirect`, with a service that lists the agent's port, and with `udp_timeout_ms` added | All went on. |
@@ -33,7 +33,7 @@ These runs had five cores of a busy machine, and 0.4.0's own build.
 The second trial stops each node with SIGTERM, in the changelog's order. Its slowest echo took 4.4 to 7.3 s, which includes the whole restart. The nodes' files, a weight and a claim were the same afterwards.
 Its BIRDs are not Debian's, so their forwarders ask for `routing.socket`, as step 5 says they may.
 
-**The late answers** took 2.07 to 2.09 s, and are [the known gap](upgrade-steps.md#late-answers-in-the-gap). Each client's second SYN came 0.14 to 0.32 s after the new forwarders were started, which the judge no longer excuses.
+**The late answers** took 2.07 to 2.09 s, and are [the known gap](bugs/upgrade-steps.md#late-answers-in-the-gap). Each client's second SYN came 0.14 to 0.32 s after the new forwarders were started, which the judge no longer excuses.
 But the forwarder whose log we read announced its route only after 0.48 s. The third SYN was answered at once. One open connection was also judged late, for a stall of 2.07 s across the gap.
 
 ## One more kind of message

@@ -21,7 +21,7 @@
 | No length at all | Every new message would restart the whole fabric. |
 | **No length on today's kinds. An unknown kind is read as a length and so many bytes.** | Four lines. A later kind has one field, of type `Bytes`, which is just that form. |
 
-**What stayed,** though it looks like code for older programs: a new forwarder waits until most hosts run its release, and an upgraded agent removes a straggling old forwarder. [Without those](half-done-upgrades.md) a slip in any such upgrade resets half of the players.
+**What stayed,** though it looks like code for older programs: a new forwarder waits until most hosts run its release, and an upgraded agent removes a straggling old forwarder. [Without those](bugs/half-done-upgrades.md) a slip in any such upgrade resets half of the players.
 
 ## The steps
 
@@ -36,6 +36,6 @@ These runs used 0.5.1's own build, on three cores of a crowded machine. On real 
 | The same in the new order, three runs | 1,485; 1,623; 1,549 | 0 | 152; 369; 268 |
 | `tests/upgrade/run`, seeds 1 to 4: 24 nodes under load | 3,790; 3,597; 3,618; 3,528 | 0 | 94; 417; 371; 499 |
 
-The last run of each of the last two rows also converted the ledgers. The slowest echo took 5 to 10 s, which includes the whole restart. The nodes' files, a weight and a claim were the same afterwards. In the last three drills, with the machine at its most crowded, 90, 61 and 134 of the refusals came in what the judge took for a calm. The drill exits with 1 for [the late answers in its gap](upgrade-steps.md#late-answers-in-the-gap).
+The last run of each of the last two rows also converted the ledgers. The slowest echo took 5 to 10 s, which includes the whole restart. The nodes' files, a weight and a claim were the same afterwards. In the last three drills, with the machine at its most crowded, 90, 61 and 134 of the refusals came in what the judge took for a calm. The drill exits with 1 for [the late answers in its gap](bugs/upgrade-steps.md#late-answers-in-the-gap).
 
 `tests/node/released-0.5.1` has a table, a ledger, a `state_dir` and etcd's values, from a fabric of 0.5.1 that was killed. All open, and the ledger is converted.

@@ -32,7 +32,7 @@ We did not check N49, N51 or N54 to N57, a fabric of over 48 nodes, an outage of
 
 | Case | Outcome |
 |---|---|
-| The flow ended at a closed port, and the site's forwarder restarted | Up to 13 of 13 flows reached a second server. [Fixed.](../a-restored-hold.md) |
+| The flow ended at a closed port, and the site's forwarder restarted | Up to 13 of 13 flows reached a second server. [Fixed.](../bugs/a-restored-hold.md) |
 | With that fix, a young copy sent errors to the reopened flows | Fixed. |
 | With that fix, an upgrade whose forwarders had been stopped for 25 s lost the latest table of an agent with no witness | Fixed. |
 | The copy was written by 0.4.0, and so has no age | A second server. It is a known issue. |
