@@ -48,4 +48,5 @@ The simulator's runs that restart forwarders without etcd now let them resume, l
 ## What failed
 
 - The first draft let a resumed forwarder meet etcd as a new node does. It then only waited beside a restored etcd, and never marked it, so `etcd rebuild` had nothing to go by. It now follows etcd from its saved copy, as if its watch had broken.
-- A forwarder that was removed while it was dead resumes too, since nobody tells it. No node hears it, so its route stays a last resort, and it resets the TCP clients that a router still sends it. To demand that somebody speaks to it first would have left a fabric whose nodes all restart at once with no cure.
+- A forwarder that was removed while it was dead resumes too, since nobody tells it. To demand that somebody speaks to it first would have left a fabric whose nodes all restart at once with no cure. At first its route stayed a last resort, so beside rebooted forwarders it drew players and reset them. Withdrawing until it had heard any node was not enough: its reports drew the startup forwarders' answers. It now sends views to hosts alone, and has no route, until a beat, report or view has come.
+- Two such forwarders gave a retired host reprieves. A monitor now gives one only while a host of its own site pleads too, at the price of a site whose hosts are all dead. Removed forwarders that know each other and make a quorum still keep a retired host in touch, as they do if they never stopped. They look like a fabric that has lost etcd and its other sites, so that is a known issue.

@@ -18,3 +18,7 @@ never dead, and the existing proof for a cut with no way round applies after 2.3
 `ManyOneWayCuts.LeaveNoTcpClientHanging` now also runs under the judge of wrong resets.
 
 **A wrong guess.** Six of those sets seemed to have a hang. In the two that were traced, the server's FIN was on its way as the count was taken.
+
+## A site with no forwarder
+
+Of the 64 ways to cut the six one-way links round such a site, three left TCP clients hanging without this rule, and two do with it. In both, only one site hears it, and that one cannot send there. In the one that was traced, the ingress delivered until about 2 s into the cuts, and then sent no more queries. Where its packets went was not found. That is a known issue.

@@ -232,6 +232,20 @@ TEST_P(ALastResort, IsLeftWhenAnExitOfTheHostsChoiceIsBack) {
   EXPECT_EQ(senders.bits(), SiteSet::only(2).bits());
 }
 
+// Players come in at site 3, whose forwarders could send their replies, or else their resets.
+TEST(KnownIssueHangs, AHostThatTestsNoRepliesLeavesNobodyWaitingBehindAFilteredLastResort) {
+  Plan plan = AmongSourceChecks::plan(1);
+  plan.settings.tests_replies = false;
+  Clouded stage(plan, 1, AmongSourceChecks::checked());
+  stage.world.findings.collect();
+  stage.stay_at(3, 1s);
+  ASSERT_EQ(unanswered(stage), 0);
+  stage.darken(2);
+  stage.run_for(3s);
+  const ptrdiff_t hanging = unanswered(stage);
+  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
+}
+
 // The host's last words of the outage are held up on their way, and come once the clients have new sessions.
 TEST(AHostWithNoRouteToPlayers, EndsNoSessionThatBeginsAfterItsRouteIsBack) {
   Steered stage(punctual_plan({1, 1, 1}, /*udp=*/1));

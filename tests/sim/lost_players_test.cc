@@ -164,5 +164,36 @@ TEST(ManyOneWayCuts, LeaveNoTcpClientHanging) {
   EXPECT_EQ(hanging, 0);
 }
 
+// Site 3 has no forwarder. The bits of `cuts` are the links to it from the three others, and then those back.
+ptrdiff_t hanging_beside_a_site_with_no_forwarder(unsigned cuts) {
+  Stage stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.connect();
+  for (Process* forwarder : stage.fleet.forwarders_of(3)) forwarder->power_off();
+  stage.run_for(3s);
+  for (SiteId site = 0; site < 3; ++site) {
+    stage.world.network.link(site, 3).cuts = static_cast<int>(cuts >> site & 1);
+    stage.world.network.link(3, site).cuts = static_cast<int>(cuts >> (site + 3) & 1);
+  }
+  stage.run_for(4s);
+  return unanswered(stage);
+}
+
+// Only site 2 hears site 3, and cannot send there.
+constexpr std::array kCutsThatHang{0b011'100U, 0b011'110U};
+
+TEST(ManyOneWayCuts, LeaveNoTcpClientOfASiteWithNoForwarderHanging) {
+  for (unsigned cuts = 0; cuts < 64; ++cuts) {
+    if (std::ranges::count(kCutsThatHang, cuts) > 0) continue;
+    EXPECT_EQ(hanging_beside_a_site_with_no_forwarder(cuts), 0) << cuts;
+  }
+}
+
+TEST(KnownIssueHangs, NoTcpClientHangsAtASiteWithNoForwarderAndNoLinkThatWorksBothWays) {
+  for (const unsigned cuts : kCutsThatHang) {
+    const ptrdiff_t hanging = hanging_beside_a_site_with_no_forwarder(cuts);
+    expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

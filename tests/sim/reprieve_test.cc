@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 #include "tests/sim/unanswered.h"
 
@@ -129,6 +130,48 @@ TEST(Reprieves, RemovedForwardersGiveNone) {
   for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, 0).power_on();
   stage.run_for(kFenceAfter - 15s);
   EXPECT_EQ(host.agent()->lease_need(), LeaseNeed::kRenew) << "its fence has been put off";
+}
+
+// Each was removed before the next one's last membership, so together they make no quorum of monitors.
+TEST(Reprieves, NorDoRemovedForwardersThatHaveResumed) {
+  Outage stage({2, 2, 2});
+  stage.world.findings.collect();
+  Host& host = stage.fleet.hosts.front();
+  host.stall_watch();
+  for (SiteId site = 0; site < 2; ++site) {
+    const NodeInfo removed = stage.forwarder(site, 0).node();
+    stage.forwarder(site, 0).crash();
+    stage.world.etcd.remove_forwarder(removed);
+    stage.run_for(5s);
+  }
+  stage.world.etcd.apply(RetireHost{host.node().id});
+  stage.run_for(5s);
+  stage.world.etcd.stop();
+  for (SiteId site = 0; site < 2; ++site) stage.forwarder(site, 0).restart();
+  stage.run_for(kFenceAfter - 15s);
+  ASSERT_TRUE(stage.forwarder(0, 0).running() && stage.forwarder(1, 0).running());
+  EXPECT_EQ(host.agent()->lease_need(), LeaseNeed::kRenew) << "its fence has been put off";
+}
+
+// They hear each other, as the forwarders of a fabric do that has lost etcd and its third site.
+TEST(KnownIssuePastQuorum, KeepsNoRetiredHostRunning) {
+  for (const bool resume : {false, true}) {
+    Outage stage({2, 2, 2});
+    stage.world.findings.collect();
+    Host& host = stage.fleet.hosts.front();
+    host.stall_watch();
+    for (SiteId site = 0; site < 2; ++site) {
+      Process& forwarder = stage.forwarder(site, 0);
+      stage.world.etcd.remove_forwarder(forwarder.node());
+      resume ? forwarder.crash() : forwarder.stall_watch();
+    }
+    stage.world.etcd.apply(RetireHost{host.node().id});
+    stage.run_for(5s);
+    stage.world.etcd.stop();
+    for (SiteId site = 0; resume && site < 2; ++site) stage.forwarder(site, 0).restart();
+    stage.run_for(kFenceAfter + 10s);
+    expect_known_issue("still runs", [&] { EXPECT_EQ(stage.stopped_hosts(), 1U) << "it still runs"; });
+  }
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 class ResetGrounds : public testing::Test {
  protected:
   ResetGrounds() {
-    world_.timeline.every(Outages::kSamplePeriod, [this] { world_.outages.sample(staffed_, {{0, true}}); });
+    world_.timeline.every(Outages::kSamplePeriod, [this] { world_.outages.sample(staffed_, {host_}); });
     world_.timeline.run_for(1s);
   }
 
@@ -29,6 +29,7 @@ class ResetGrounds : public testing::Test {
 
   World world_{1, plan_with({1, 1, 1, 1})};
   std::vector<bool> staffed_ = std::vector<bool>(4, true);
+  Outages::HostState host_{.site = 0, .running = true};
   ServerLife server_;
   Connection connection_{.flow = {.protocol = Protocol::kTcp}, .established = Time{}, .server = &server_};
 };
@@ -134,6 +135,30 @@ TEST_F(ResetGrounds, ASiteWithNoForwarderStillHasItsHosts) {
   packet_at(2);
   staffed_[0] = false;
   EXPECT_EQ(ground_after(3s), std::nullopt);
+}
+
+TEST_F(ResetGrounds, ANewSiteHasNoPathToAHostThatNobodyCanHaveToldOfIt) {
+  packet_at(3);
+  host_.sites_read = 3;
+  staffed_ = {false, false, false, true};
+  EXPECT_EQ(ground_after(980ms), std::nullopt);
+  EXPECT_EQ(ground_after(40ms), Ground::kPathOut);
+}
+
+TEST_F(ResetGrounds, ButHasOneIfAnOlderSiteHasEverHadTheChance) {
+  packet_at(3);
+  host_.sites_read = 3;
+  staffed_ = {false, false, true, true};
+  EXPECT_NE(ground_after(3s), Ground::kPathOut);
+  staffed_[2] = false;
+  EXPECT_NE(ground_after(3s), Ground::kPathOut);
+}
+
+TEST_F(ResetGrounds, OrIfTheHostHasReadOfIt) {
+  packet_at(3);
+  host_.sites_read = 4;
+  staffed_ = {false, false, false, true};
+  EXPECT_NE(ground_after(3s), Ground::kPathOut);
 }
 
 }  // namespace

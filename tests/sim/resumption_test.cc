@@ -200,5 +200,45 @@ TEST(Resumption, ARemovedForwarderHarmsNobodyAndEndsOnceEtcdIsBack) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+// Nobody knows any other node until a forwarder speaks, and no host ever speaks to those of site 1.
+TEST(Resumption, WorksThoughEveryAgentRestartsTooAndASiteHasNoHostLeft) {
+  Resuming stage({4, 4, 1});
+  stage.world.plan.convergence = 100ms;
+  for (Process* host : stage.hosts_of(1)) host->power_off();
+  stage.run_for(3s);
+  stage.world.etcd.stop();
+  for (Host& host : stage.fleet.hosts) {
+    if (host.node().site == 1) continue;
+    host.crash();
+    host.restart();
+  }
+  stage.restart_all();
+  stage.run_for(2s);
+  for (const ForwarderProcess& forwarder : stage.fleet.forwarders)
+    EXPECT_EQ(forwarder.announcement(), Announcement::kPreferred) << forwarder.name();
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+// The others have rebooted, so their routes are last resorts too.
+TEST(Resumption, ARemovedForwarderDrawsNoPlayersFromStartupForwarders) {
+  Resuming stage({2, 1, 1});
+  stage.world.plan.convergence = 100ms;
+  const NodeInfo removed = stage.first().node();
+  stage.first().crash();
+  stage.world.etcd.remove_forwarder(removed);
+  stage.run_for(5s);
+  stage.world.etcd.stop();
+  stage.first().restart();
+  stage.run_for(5s);
+  for (ForwarderProcess& forwarder : stage.fleet.forwarders) {
+    if (&forwarder == &stage.first()) continue;
+    forwarder.power_off();
+    forwarder.power_on();
+  }
+  stage.run_for(10s);
+  EXPECT_EQ(unanswered(stage), 0);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

@@ -39,6 +39,7 @@ void Monitor::start() {
 }
 
 void Monitor::on_beat(Peer& from, const msg::Beat& beat, bool serves) {
+  note_word(from);
   node_.clocks.adopt(beat.clock);
   if (beat.host) node_.peers.note_read_by_host(beat.known);
   if (serves) {
@@ -60,13 +61,17 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat, bool serves) {
   if (!deaf) watched.listened = hear(from, beat.clock);
 }
 
-// Its reports must say that the host lives, in a way that the host's own site cannot overrule.
+// Its reports must say that the host lives, in a way that the host's own site cannot overrule. Nobody reads
+// those of a forwarder that has been removed, so a host of its site must still take it for a member.
 void Monitor::on_plea(Peer& from, const msg::Plea& plea) {
   if (!active()) return;
+  if (from.info.site == node_.self.site) own_host_pleaded_at_ = node_.clocks.awake();
+  const bool is_member = node_.clocks.awake() - own_host_pleaded_at_ < kDeadAfter ||
+                         node_.peers.membership()->sites[node_.self.site].hosts->empty();
   WatchedNode& host = watched_.watch(from.info);
   const bool is_heard = host.listened.contact(node_.clocks) == Contact::kDirect &&
                         (from.info.site == node_.self.site || host.has_heard_us);
-  host.grounds.note(is_heard, node_.now());
+  host.grounds.note(is_heard && is_member, node_.now());
   host.grounds.answer(node_, from, plea);
 }
 
@@ -103,6 +108,7 @@ bool Monitor::is_only_queued(const Peer& from) const {
 }
 
 void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
+  note_word(from);
   node_.peers.hear_of(report.roll, report.sites.size());
   if (report.sites.size() <= node_.self.site || report.sites.size() > node_.settings.sites || !active())
     return;
@@ -219,7 +225,7 @@ Time Monitor::tick() {
               sites_hearing_us(heard) >= node_.settings.roll().witnesses();
 
   const bool due = send_.due(node_.now());
-  if (due || report_changed) sender_.send(to_monitors_);
+  if ((due || report_changed) && !doubted_since_) sender_.send(to_monitors_);
   if ((due || view_changed) && warm()) send_views();
   if (due && warm()) call_orphans();
   if (due) watched_.ask_kernels(view_);
@@ -412,7 +418,7 @@ void Monitor::send_views() {
   two_way_.note_sent();
   for (const auto& [id, watched] : watched_.all()) {
     Peer* peer = node_.peers.find(id);
-    if (peer == nullptr) continue;
+    if (peer == nullptr || (doubted_since_ && !peer->is_host && id != node_.self.id)) continue;
     view_.touched = in_touch_ ? watched.beat.sent : 0;
     if (watched.site != node_.self.site) {
       node_.transport.send(*peer, view_);

@@ -19,6 +19,16 @@ class Monitor {
   void on_beat(Peer& from, const msg::Beat& beat, bool serves);
   void on_report(Peer& from, bool relayed, const msg::Report& report);
   void on_plea(Peer& from, const msg::Plea& plea);
+  // A forwarder that resumes may have been removed, and would then take every host for cut off. So it draws
+  // no players, from a router or from a startup forwarder, until another node's beat, report or view has
+  // come.
+  void doubt_own_membership() { doubted_since_ = node_.clocks.awake(); }
+  void note_word(const Peer& from) {
+    if (from.info.id != node_.self.id) doubted_since_.reset();
+  }
+  bool seems_removed() const {
+    return doubted_since_ && node_.clocks.awake() - *doubted_since_ >= kSuspectAfter;
+  }
   void on_echo(Peer& from, const msg::Echo& echo);
   void on_kernel_echo(const KernelEcho& echo) { watched_.on_kernel_echo(echo); }
   void on_changes(const Peer& from, const msg::Changes& changes) { lists_.on_changes(from, changes); }
@@ -74,6 +84,8 @@ class Monitor {
   Periodic send_{kBeat};
   Time last_beat_at_{};  // On the awake clock, like every time that does not say otherwise.
   Time started_at_{};
+  Time own_host_pleaded_at_{};
+  std::optional<Time> doubted_since_;
   Time strained_elsewhere_at_{};
   Time swamped_at_{};                // Any site.
   std::optional<Time> reads_until_;  // On the real clock.

@@ -84,7 +84,7 @@ class Witnesses {
   Home& home_;
   Lookups& lookups_;
   LongQueue<Question> questions_;  // By id.
-  uint64_t first_id_ = 0;
+  uint64_t first_id_ = node_.first_id;
   std::map<NodeId, Host> hosts_;
   std::vector<uint32_t> forgotten_ = std::vector<uint32_t>(node_.settings.shards);
   size_t copies_ = 0;
