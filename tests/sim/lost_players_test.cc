@@ -195,5 +195,29 @@ TEST(KnownIssueHangs, NoTcpClientHangsAtASiteWithNoForwarderAndNoLinkThatWorksBo
   }
 }
 
+// Site 1 reaches the servers of site 2 only through site 0, whose forwarders crash and cannot register again.
+ptrdiff_t reset_at_a_startup_forwarder(bool loses_its_fetch) {
+  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.world.plan.saves_etcd = false;
+  stage.place_in(2);
+  stage.stay_at(0, 0ms);
+  stage.connect();
+  stage.world.etcd.stop();
+  stage.world.network.link(1, 2).cuts = 1;
+  stage.run_for(3s);
+  Process& relay = stage.forwarder(0, 0);
+  relay.crash();
+  relay.restart();
+  if (loses_its_fetch) stage.world.network.break_path(relay.node(), stage.hosts_of(2)[0]->node(), 700ms);
+  stage.run_for(3s);
+  return stage.reset();
+}
+
+TEST(KnownIssueResets, AStartupForwarderThatLosesItsFetchBesideACutResetsNobody) {
+  EXPECT_EQ(reset_at_a_startup_forwarder(false), 0);
+  const ptrdiff_t reset = reset_at_a_startup_forwarder(true);
+  expect_known_issue("were reset", [&] { EXPECT_EQ(reset, 0) << "were reset"; });
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
