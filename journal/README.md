@@ -727,6 +727,7 @@ Entries from before 0.5.0 use these names:
 - [A few stray datagrams closed every host](bugs/strays-close-hosts.md) (0.5.1)
 - [A table with a zeroed block read as whole](bugs/zeroed-table-blocks.md) (0.5.1)
 - [A new firewall rule does not stop a container's open TCP connection](bugs/ban-misses-open-tcp.md) (0.5.1)
+- [A node marked an etcd that had just been rebuilt](bugs/marked-after-its-rebuild.md) (0.6.0)
 - [Members that join an etcd after `--force-new-cluster` can differ from it](bugs/regrown-etcd.md) (0.5.1)
 - [Newcomers to a claimed port were refused while its agent restarted](bugs/claimants-restart.md) (0.5.1)
 - [A drain does not keep out a stranger who has seen the server's id](bugs/seen-server-id.md) (0.5.1)

@@ -40,7 +40,12 @@ bool LossMarker::keep_marked(const etcd::Client& witness) const {
 
 void LossMarker::mark_loss(const etcd::Client& witness, const WentBack& loss) const {
   const bool has_proof = loss.has_proof && has_followed();  // A table alone is no reason to end other nodes.
-  mark(witness, [&](Store& store) { store.record_lost_history(follower.fabric().identity, has_proof); });
+  mark(witness, [&](Store& store) {
+    // The evidence may be older than a rebuild, as a read waits for a revision that etcd has lost.
+    store.record_lost_history(follower.fabric().identity, has_proof, [&] {
+      return follower.has_missed_rebuild(store.client().run(etcd::Txn().read(store.keys().rebuilt())));
+    });
+  });
 }
 
 void LossMarker::mark_gone(const etcd::Client& witness, bool is_new) const {

@@ -43,8 +43,10 @@ class Store {
   // Removes the forwarders of earlier versions, if so many have been stopped that the rest have no quorum.
   void remove_stragglers();
 
-  // Bars every node from this etcd, if it holds the fabric with this identity.
-  void record_lost_history(uint64_t identity, bool has_proof = true);
+  // Bars every node from this etcd, if it holds the fabric with this identity. `is_mended` is asked after
+  // each read of the fabric's record.
+  void record_lost_history(
+      uint64_t identity, bool has_proof = true, absl::FunctionRef<bool()> is_mended = [] { return false; });
   // The same if it holds no fabric, or has begun another with this one's key, and `may_mark` agrees.
   void record_lost_fabric(const FabricRecord& lost, absl::FunctionRef<bool()> may_mark);
   // Admits nodes with the keys `after` too, if those `before` are admitted.
