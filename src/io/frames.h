@@ -1,9 +1,10 @@
 // IP packets carried in UDP. A datagram is one or more frames: the packet's length and a channel number,
-// both 16 bits and big-endian, then the packet.
+// both 16 bits and big-endian, then the packet. Zeros may follow the last frame of a jumbo datagram.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "io/udp_socket.h"
@@ -17,11 +18,12 @@ template <typename Byte, typename Visit>
 bool for_each_frame(std::span<Byte> datagram, Visit&& visit) {
   while (datagram.size() >= kFrameHeaderBytes) {
     const size_t size = load_be<uint16_t>(datagram.data());
+    if (size == 0) return true;
     if (size > datagram.size() - kFrameHeaderBytes) return false;
     visit(load_be<uint16_t>(&datagram[2]), datagram.subspan(kFrameHeaderBytes, size));
     datagram = datagram.subspan(kFrameHeaderBytes + size);
   }
-  return datagram.empty();
+  return std::ranges::all_of(datagram, [](uint8_t byte) { return byte == 0; });
 }
 
 void append_frame(std::vector<uint8_t>& datagram, uint16_t channel, Bytes packet);

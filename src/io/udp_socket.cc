@@ -22,7 +22,8 @@ constexpr size_t kMessageOverheadBytes = 512;
 constexpr size_t kQueueBytes = size_t{1} << 20;
 // The kernel's limits on one segmented message. A segment must also fit the path's MTU.
 constexpr size_t kMaxSegments = 64;
-constexpr size_t kMaxSegmentBytes = 1452;
+constexpr size_t kOrdinarySegmentBytes = 1452;
+constexpr size_t kJumboBytesPerZero = 16;
 // A shorter datagram may be a knock, and a receiver's kernel steers only whole messages.
 constexpr size_t kMinSegmentBytes = 5;
 
@@ -108,7 +109,10 @@ class UdpSocket::Reader {
 
 class UdpSocket::Writer {
  public:
-  explicit Writer(bool offload) : offload_(offload), memory_(Mapping::anonymous(kQueueBytes)) {}
+  explicit Writer(const UdpOptions& options)
+      : offload_(options.offload),
+        zeros_(std::max(kOrdinarySegmentBytes, options.jumbo_bytes)),
+        memory_(Mapping::anonymous(kQueueBytes)) {}
 
   void send(int fd, const Endpoint& to, Bytes datagram, uint8_t dscp) {
     if (datagram.size() > kMaxDatagramBytes) {
@@ -166,23 +170,24 @@ class UdpSocket::Writer {
     size_t bytes = 0;   // Without padding.
     size_t header = 0;  // Set by lay_out().
     Control control{};
-
-    bool takes(size_t size, size_t padding) const {
-      const size_t widest = std::max(size, segment_bytes);
-      return widest <= kMaxSegmentBytes && std::min(size, segment_bytes) >= kMinSegmentBytes &&
-             count * widest - bytes <= count * padding && count < kMaxSegments &&
-             count * widest + size <= kMaxDatagramBytes;
-    }
   };
   struct Queued {
     iovec bytes;
     size_t run;
   };
 
+  bool takes(const Run& run, size_t size) const {
+    const size_t widest = std::max(size, run.segment_bytes);
+    const size_t padding = widest > kOrdinarySegmentBytes ? widest / kJumboBytesPerZero : padding_;
+    return widest <= zeros_.size() && std::min(size, run.segment_bytes) >= kMinSegmentBytes &&
+           run.count * widest - run.bytes <= run.count * padding && run.count < kMaxSegments &&
+           run.count * widest + size <= kMaxDatagramBytes;
+  }
+
   size_t run_for(const Endpoint& to, size_t size, uint8_t dscp) {
     const auto [entry, is_new] = last_run_.try_emplace(to);
     size_t& last = entry->second;
-    if (!is_new && offload_ && runs_[last].dscp == dscp && runs_[last].takes(size, padding_)) return last;
+    if (!is_new && offload_ && runs_[last].dscp == dscp && takes(runs_[last], size)) return last;
     if (is_new) {
       first_runs_.push_back(runs_.size());
     } else {
@@ -252,7 +257,7 @@ class UdpSocket::Writer {
 
   bool offload_;
   size_t padding_ = 0;
-  std::array<uint8_t, kMaxSegmentBytes> zeros_{};
+  std::vector<uint8_t> zeros_;  // As many as the widest segment has bytes.
   Mapping memory_;
   size_t used_bytes_ = 0;
   std::vector<Queued> queued_;
@@ -287,7 +292,7 @@ UdpSocket::UdpSocket(const Endpoint& local, const UdpOptions& options)
 UdpSocket::UdpSocket(Descriptor bound, const UdpOptions& options)
     : fd_(std::move(bound)),
       reader_(std::make_unique<Reader>(options.batch)),
-      writer_(std::make_unique<Writer>(options.offload)) {}
+      writer_(std::make_unique<Writer>(options)) {}
 
 UdpSocket::~UdpSocket() = default;
 UdpSocket::UdpSocket(UdpSocket&&) noexcept = default;

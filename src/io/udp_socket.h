@@ -18,6 +18,9 @@ struct UdpOptions {
   size_t batch = 64;                         // Messages taken in one system call.
   bool offload = true;                       // Let the kernel carry a run of equal datagrams as one message.
   bool shared = false;  // Other such sockets may have the address. The kernel picks one for each sender.
+  // The paths carry datagrams of this size whole. Those that are too long for an ordinary MTU then form runs
+  // too, for which zeros may lengthen them by a sixteenth. So they must say where they end.
+  size_t jumbo_bytes = 0;
 };
 
 struct Datagram {

@@ -59,7 +59,8 @@ Signals node_signals() { return Signals({SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGPI
 
 PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritance, Signals signals)
     : signals_(std::move(signals)),
-      fabric_(inheritance.open("fabric", [&] { return UdpSocket::bind(config.node.address); })),
+      fabric_(inheritance.open("fabric", [&] { return UdpSocket::bind(config.node.address); }),
+              {.jumbo_bytes = config.settings.max_datagram}),
       knocks_(inheritance.open("knocks", [&] { return Knocks::bind_beside(fabric_, kKnockBytes); })),
       former_(config, inheritance),
       link_(link),

@@ -15,7 +15,8 @@ class FramedSocket {
                Time created = clock_now())
       : socket_(
             inheritance.open(link.listen.to_string(),
-                             [&] { return UdpSocket::bind(link.listen, {.shared = config.threads > 1}); })),
+                             [&] { return UdpSocket::bind(link.listen, {.shared = config.threads > 1}); }),
+            {.jumbo_bytes = config.settings.bundle ? config.settings.max_datagram : 0}),
         writer_(socket_, config.settings.bundle ? config.settings.max_datagram : 0),
         arrivals_(socket_.receive_queue_bytes(), created),
         peers_(link.peers) {

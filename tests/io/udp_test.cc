@@ -65,6 +65,25 @@ TEST(UdpSocketTest, PadsWithZerosOnlyAsFarAsItMay) {
   EXPECT_EQ(receive(receiver, expected.size()), expected);
 }
 
+TEST(UdpSocketTest, JumboDatagramsFormRunsOnlyIfThePathsCarryThem) {
+  for (const size_t jumbo_bytes : {1452, 8900}) {
+    UdpSocket sender(loopback(), {.jumbo_bytes = jumbo_bytes});
+    UdpSocket receiver(loopback());
+    // The third ends its run, and the last two are too long for any.
+    const std::vector<std::pair<size_t, size_t>> given_and_padded{
+        {8700, 8900}, {8900, 8900}, {3000, 3000}, {8950, 8950}, {9000, 9000}};
+    std::vector<Buffer> expected;
+    for (const auto& [given, padded] : given_and_padded) {
+      Buffer& datagram = expected.emplace_back(given, static_cast<uint8_t>(expected.size() + 1));
+      sender.send(receiver.local(), datagram);
+      if (given <= jumbo_bytes) datagram.resize(padded);
+    }
+    sender.flush();
+
+    EXPECT_EQ(receive(receiver, expected.size()), expected);
+  }
+}
+
 TEST(UdpSocketTest, AnUnsendableDatagramIsCountedAndHoldsUpNoOther) {
   UdpSocket sender(loopback());
   UdpSocket receiver(loopback());
@@ -122,6 +141,15 @@ TEST(FramesTest, ATruncatedFrameIsReportedAfterTheWholeOnes) {
   EXPECT_FALSE(
       for_each_frame(Bytes(datagram), [&](uint16_t channel, Bytes) { channels.push_back(channel); }));
   EXPECT_EQ(channels, std::vector<uint16_t>{3});
+}
+
+TEST(FramesTest, ZerosAfterTheLastFrameArePadding) {
+  for (Buffer datagram{0, 1, 0, 3, 7}; datagram.size() < 16; datagram.push_back(0)) {
+    std::vector<uint16_t> channels;
+    EXPECT_TRUE(
+        for_each_frame(Bytes(datagram), [&](uint16_t channel, Bytes) { channels.push_back(channel); }));
+    EXPECT_EQ(channels, std::vector<uint16_t>{3});
+  }
 }
 
 }  // namespace
