@@ -7,9 +7,10 @@ It asked for its routes once, at 47.3 s, and had none a second later. The links 
 and a forwarder asks nobody about a missing route of a shard that it fetches itself. So it passed the client's packets to s1, although `Passer::may_strand()` was true.
 s1 took them for proof that the client was cut off, and reset it.
 
-**Not fixed.** Nothing has been tried. A sweep for each packet with no route would let forged packets draw whole lists. The fetch could instead be repeated for the hosts that have not answered.
+**Fix.** While `may_strand()` holds, each TCP packet with no route makes it ask every host for that one tuple, within the 50,000 questions a second that stuck clients' searches already had.
+A sweep for each such packet would let forged packets draw whole lists. To repeat the fetch for the hosts that have not answered would miss a single lost page, and a sibling's lost fetch.
 
-**Test.** `KnownIssueResets.AStartupForwarderThatLosesItsFetchBesideACutResetsNobody`, an expected failure. If the path to the host is out for the first 700 ms, 19 of 48 clients are reset. With 500 ms or less, none is.
+**Test.** `AStartupForwarder.ThatLosesItsFetchBesideACutResetsNobody`. With the path to the host out for the first 700 ms, 19 of 48 clients were reset, and now none is.
 
 **Another find** of that campaign, `--seed 102006113 --kind race`, is the known late return of a site with lossy links. Its links lose nothing by chance, but amid many brief cuts they were
 judged to lose 12 to 16%. Relapses raised the wait for a new trial to 20 s, and the judge allows 10 s.

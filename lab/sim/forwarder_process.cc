@@ -39,8 +39,8 @@ void ForwarderProcess::take_care() {
     NodeInfo self = node_;
     self.id = NodeId::kNone;
     ForwarderPorts& ports = *this;
-    const Duration wall_clock_error =
-        world_.random(Chance::kProcesses).chance(world_.plan.clock_error_ppm > 0 ? 0.2 : 0) ? 1h : 0h;
+    const Duration wall_clock_error = wall_clock_error_.value_or(
+        world_.random(Chance::kProcesses).chance(world_.plan.clock_error_ppm > 0 ? 0.2 : 0) ? 1h : 0h);
     startup_ = std::make_unique<StartupForwarder>(
         new_settings(), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
     has_early_membership_ = false;

@@ -26,6 +26,8 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   }
   // Its saved membership is put back to the one before.
   void restore_older_copy() { saved_ = saved_before_; }
+  // For the processes that start from now on. Without this, each draws its own.
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
   void drain() { set_drains(drains_ + 1); }
   void undrain() { set_drains(drains_ - 1); }
 
@@ -60,6 +62,7 @@ class ForwarderProcess final : public Process, private ForwarderPorts {
   void go_on_handing_over(int slow_slices, Duration slice_takes);
   void set_drains(int drains);
 
+  std::optional<Duration> wall_clock_error_;
   uint16_t number_;
   int drains_ = 0;
   bool has_etcd_ = true;

@@ -11,6 +11,8 @@ namespace {
 
 // The verdicts and answers that the last faults set off are still under way for this long.
 constexpr Duration kStillUnderWay = 1500ms;
+// In a second. Of 200 runs, the busiest had 120,000 in all.
+constexpr size_t kMostEventsOfASite = 200'000;
 
 void add_breaches(Breaches& total, const Breaches& more) {
   for (size_t breach = 0; breach < total.size(); ++breach) {
@@ -26,6 +28,7 @@ class Run {
 
   void play() {
     world_.findings.collect();
+    world_.timeline.limit_events(kMostEventsOfASite * world_.plan.sites.size());
     try {
       play_phases();
     } catch (const Violation& violation) {

@@ -31,12 +31,22 @@ void Timeline::every(Duration period, Action action) {
   after(period, [this, period, again = std::move(action)]() mutable { every(period, std::move(again)); });
 }
 
+void Timeline::count_event() {
+  if (now_ - counted_since_ >= 1s) {
+    counted_since_ = now_;
+    events_counted_ = 0;
+  }
+  if (++events_counted_ > most_events_)
+    throw Violation(Breach::kMalfunction, fmt::format("a storm of over {} events in a second", most_events_));
+}
+
 void Timeline::run_for(Duration duration) {
   const Time end = now_ + duration;
   while (!events_.empty() && events_.top().due <= end) {
     const Event event = events_.top();
     events_.pop();
     now_ = event.due;
+    count_event();
     Action action = std::move(actions_[event.slot]);
     free_slots_.push_back(event.slot);
     action();

@@ -54,6 +54,9 @@ class Timeline {
   // Returns whether `done` came true in time.
   bool run_until(absl::FunctionRef<bool()> done, Duration patience);
 
+  // From now on, more events than this in one second throw. A storm of messages then ends its run.
+  void limit_events(size_t in_a_second) { most_events_ = in_a_second; }
+
   // Folds traffic into the digest, by which two runs are compared.
   void absorb(Bytes bytes);
   uint64_t digest() const { return digest_; }
@@ -74,12 +77,16 @@ class Timeline {
     }
   };
 
+  void count_event();
   void write_trace(const std::string& line);
 
   std::vector<Random> streams_;
   std::ostream* trace_;
   Time now_{};
   uint32_t added_ = 0;
+  size_t most_events_ = SIZE_MAX;
+  size_t events_counted_ = 0;
+  Time counted_since_{};
   uint64_t digest_ = 0;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   std::vector<Action> actions_;  // Apart from the heap, which then moves only 16 bytes an event.

@@ -195,6 +195,29 @@ TEST(KnownIssueHangs, NoTcpClientHangsAtASiteWithNoForwarderAndNoLinkThatWorksBo
   }
 }
 
+// The server's first SYN-ACK is lost, and its second passes a cut that has lasted 600 ms. The connection's
+// own path is then out for under a second, whether or not its ingress has a route.
+TEST(ALateHandshake, IsNotResetByTheVerdictOnItsHost) {
+  for (const SiteId later_site : {0, 1}) {
+    Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0));
+    stage.place_in(2);
+    stage.stay_at(0, {});
+    auto send = std::move(stage.world.send_to_player);
+    stage.world.send_to_player = [&, from = stage.world.now() + 500ms](SiteId site, Bytes packet) {
+      if (stage.world.now() >= from) send(site, packet);
+    };
+    stage.players.connect_newcomers(24, 100ms);
+    stage.run_for(450ms);
+    stage.set_split(2, true);
+    stage.stay_at(later_site, 1450ms);
+    stage.set_split(2, false);
+    stage.run_for(1s);
+    EXPECT_EQ(stage.reset(), 0);
+    for (const Connection& one : stage.world.history.connections()) EXPECT_TRUE(one.established);
+    EXPECT_EQ(unanswered(stage), 0);
+  }
+}
+
 // Site 1 reaches the servers of site 2 only through site 0, whose forwarders crash and cannot register again.
 ptrdiff_t reset_at_a_startup_forwarder(bool loses_its_fetch) {
   Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
@@ -213,10 +236,9 @@ ptrdiff_t reset_at_a_startup_forwarder(bool loses_its_fetch) {
   return stage.reset();
 }
 
-TEST(KnownIssueResets, AStartupForwarderThatLosesItsFetchBesideACutResetsNobody) {
+TEST(AStartupForwarder, ThatLosesItsFetchBesideACutResetsNobody) {
   EXPECT_EQ(reset_at_a_startup_forwarder(false), 0);
-  const ptrdiff_t reset = reset_at_a_startup_forwarder(true);
-  expect_known_issue("were reset", [&] { EXPECT_EQ(reset, 0) << "were reset"; });
+  EXPECT_EQ(reset_at_a_startup_forwarder(true), 0);
 }
 
 }  // namespace

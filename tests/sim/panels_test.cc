@@ -1,7 +1,8 @@
 // Six sites, of which three vote on each shard.
+#include "fabric/peers/epochs.h"
 #include "table/key.h"
 #include "tests/known_issue.h"
-#include "tests/sim/stage.h"
+#include "tests/sim/steered.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -356,6 +357,32 @@ TEST(Panels, TwoVotersThatAreCutOffCallNoConnectionGoneThatOpenedWithoutThem) {
   }
   stage.run_for(900ms);
   EXPECT_EQ(stage.fleet.counters()[Counter::kResetGone], 0U);
+}
+
+// Both halves of a panel of four are witnesses, so a place that moves to site 4 needs no rebuild. The voters
+// that are cut off begin to doubt themselves only after a second.
+TEST(Panels, HalfOfAPanelEndsNoConnectionThatOpenedAfterAPlaceMoved) {
+  for (const double udp : {0, 1}) {
+    Plan plan = lasting(three_of_six(/*central=*/true));
+    plan.settings.panels.copies = 4;
+    plan.traffic.udp = udp;
+    for (SiteId from = 0; from < 6; ++from) std::ranges::fill(plan.sites[from].delay_to, 1ms);
+    Steered stage(plan);
+    stage.place_in(5);
+    PanelTable table = panels_in(stage);
+    for (ShardPanel& one : table) one.panel.voters = sites_of({0, 2, 3, 4});
+    stage.stay_at(2, {});
+    cut_off(stage, sites_of({0, 1}));
+    stage.world.etcd.request(
+        2, DealPanels{std::move(table), newest_seating(stage.world.etcd.latest()), plan.settings.panels});
+    stage.run_for(300ms);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(48, 50ms);
+    stage.run_for(100ms);
+    ASSERT_TRUE(std::ranges::all_of(clients, [](Client* one) { return !!one->connection().established; }));
+    stage.stay_at(0, 800ms);
+    stage.stay_at(2, 1s);
+    EXPECT_EQ(stage.reset(), 0) << udp;
+  }
 }
 
 TEST(Panels, AFloodOfAcksSoonStopsLeavingASiteOutsideThePanel) {

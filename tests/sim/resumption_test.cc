@@ -240,5 +240,22 @@ TEST(Resumption, ARemovedForwarderDrawsNoPlayersFromStartupForwarders) {
   EXPECT_EQ(stage.reset(), 0);
 }
 
+// Each has kept the other's highest numbers, and no third node can tell either where to go on.
+TEST(Resumption, TwoWhoseWallClocksHaveSteppedBackHearEachOtherAndRaiseNoStorm) {
+  Resuming stage({1, 1, 2});
+  stage.world.timeline.limit_events(100'000);
+  stage.world.etcd.stop();
+  stage.hosts_of(2).front()->power_off();
+  stage.set_split(2, true);
+  for (const Duration error : {1h, 0h}) {
+    for (ForwarderProcess& forwarder : stage.fleet.forwarders) forwarder.set_wall_clock_error(error);
+    stage.restart_all();
+    ASSERT_EQ(stage.resumed(), 4U);
+  }
+  const uint64_t dropped = stage.fleet.counters()[Counter::kDatagramReplayed];
+  stage.run_for(2s);
+  EXPECT_EQ(stage.fleet.counters()[Counter::kDatagramReplayed], dropped);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

@@ -5,6 +5,7 @@
 #include "tests/known_issue.h"
 #include "tests/sim/mending.h"
 #include "tests/sim/steered.h"
+#include "tests/sim/unanswered.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -297,6 +298,25 @@ TEST(Restarts, ALaggingSitesHostIsNotTakenForDeadWhenEveryForwarderIsKilled) {
     stage.run_for(4s);
     EXPECT_EQ(stage.reset(), 0) << later / 1ms;
   }
+}
+
+// No monitor is left to tell the host that the link is whole again, so it goes on answering through site 1.
+// Half of the packets come to a forwarder that must ask it for their route.
+TEST(NoEtcd, AHostsAnswersGoRoundThroughAStartupForwarder) {
+  Plan plan = punctual_plan({2, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed);
+  plan.saves_etcd = false;
+  Steered stage(plan);
+  stage.place_in(2);
+  stage.stay_at(0, {});
+  stage.connect();
+  stage.world.etcd.stop();
+  stage.cut(0, 2);
+  stage.run_for(2s);
+  stage.kill_every_forwarder(0ms);
+  stage.world.network.link(0, 2).cuts = stage.world.network.link(2, 0).cuts = 0;
+  stage.run_for(8s);
+  EXPECT_EQ(stage.reset(), 0);
+  EXPECT_EQ(unanswered(stage), 0);
 }
 
 }  // namespace

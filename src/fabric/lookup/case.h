@@ -33,6 +33,9 @@ struct Attempt {
 struct Case : Lookup {
   Time opened_at{};
   Time opened_awake_at{};
+  // Its handshake ended while its SYN was still being opened here, so its server may have answered across a
+  // cut. The connection's own outage is then younger than its host's silence.
+  std::optional<Time> shook_hands_at;
   Backlog backlog;
   Stay stay;
   std::optional<Time> probed_at;
@@ -50,13 +53,14 @@ struct Case : Lookup {
   bool quiet = false;         // Its UDP flow has most likely ended, so it yields to all other cases.
   bool briefed = false;       // The homes have the evidence.
 
+  Duration spared_for(Time now) const { return shook_hands_at ? *shook_hands_at + kDeadAfter - now : 0s; }
   bool has_evidence() const { return evidence || later_evidence; }
   Evidence latest_evidence() const { return later_evidence.value_or(evidence.value_or(Evidence{})); }
 
   void serialize(Archive& archive, BacklogBudget& budget) {
     Lookup::serialize(archive);
     backlog.serialize(archive, budget);
-    archive(first_id, first_asked_at, quiet, own_host);
+    archive(first_id, first_asked_at, quiet, own_host, shook_hands_at);
     archive(opened_at, opened_awake_at, stay, probed_at, evidence, later_evidence, attempt, follows_hints,
             waiting, briefed);
   }

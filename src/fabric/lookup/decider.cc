@@ -111,6 +111,9 @@ void Decider::advance(Case& open_case) {
     case Action::kOpen:
       return open(open_case, /*looked_up=*/true);
     case Action::kEnd:
+      if (const Duration left = open_case.spared_for(node_.now());
+          left > Duration{} && decision.proof != Proof::kCut && open_case.silence(node_))
+        return wait(open_case, left);
       return end(open_case, decision.proof);
     case Action::kForget:
       return cases_.close(open_case, Counter::kDropNoRoute);
@@ -161,7 +164,7 @@ void Decider::wait(Case& open_case, Duration at_most) {
 
 // They stop probing, and take over if this ingress fails before the verdict.
 void Decider::brief_homes(Case& open_case) {
-  if (open_case.briefed || !open_case.evidence) return;
+  if (open_case.briefed || !open_case.evidence || open_case.spared_for(node_.now()) > Duration{}) return;
   if (open_case.key.flow.is_tcp() && !open_case.stay.begun())
     return;  // It may have to be seen at its ingress.
   for (const Lookup::Named& named : open_case.named()) {

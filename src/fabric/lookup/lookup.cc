@@ -204,8 +204,12 @@ bool Lookup::homes_in_sight_answered(const Node& node) const {
   return answered_.size() >= std::min(node.peers.voters_in_sight(panel_), answers_needed(node));
 }
 
+// Half of an even panel are witnesses, but so is the other half. With fewer copies, a place may have moved to
+// a site beside those, which has copied them and made them a quorum.
 bool Lookup::homes_answered(const Node& node) const {
-  return homes_in_sight_answered(node) && answered_.size() >= panel_.witnesses();
+  if (!homes_in_sight_answered(node) || answered_.size() < panel_.witnesses()) return false;
+  return answered_.size() >= panel_.majority() || !node.peers.membership()->panels->are_partial ||
+         candidates(node) != Candidates::kNone;
 }
 
 bool Lookup::doubts_homes(const Node& node) const {

@@ -24,13 +24,15 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received, DatagramName name) {
   const bool udp = packet.kind == PacketKind::kUdp;
   const bool may_pass = seats_.site_votes(key.shard) || !limits_.requires_probes();
-  if (!udp && !openings_.has(key.flow) && !passing_.has_case(key)) {
+  const bool is_opening = !udp && openings_.has(key.flow);
+  if (!udp && !is_opening && !passing_.has_case(key)) {
     if (evidence_in(packet) && passing_.hold_with_earlier(key, packet, received)) return;
     if (may_pass && seats_.alive(key.shard, node_.self.site))
       return passing_.pass_to_home(key, packet, received);
   }
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
+  if (is_opening && evidence_in(packet) && !open_case->shook_hands_at) open_case->shook_hands_at = received;
   cases_.take(*open_case, packet, received, name);
   if (udp && !open_case->attempt) open_case->attempt = {received};
   if (open_case->is_wide()) return decider_.advance(*open_case);
@@ -79,7 +81,9 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     node_.counters.add(Counter::kDropNoRoute);
     return passing_.report_closed(key, packet);
   }
-  if (packet.kind == PacketKind::kTcp && node_.peers.has_quorum() && !node_.peers.alive(route.host) &&
+  const bool is_tcp = packet.kind == PacketKind::kTcp;
+  const bool is_opening = is_tcp && openings_.has(key.flow);
+  if (is_tcp && !is_opening && node_.peers.has_quorum() && !node_.peers.alive(route.host) &&
       !passing_.has_case(key) && passing_.hold(key, packet, received, route.host)) {
     if (node_.peers.health(route.host) == Health::kDead) return;
     node_.counters.add(Counter::kTunnelled);
@@ -92,6 +96,7 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
   }
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
+  if (is_opening && !open_case->shook_hands_at) open_case->shook_hands_at = received;
   cases_.take(*open_case, packet, received, name);
   open_case->name(route);
   decider_.pursue(*open_case);

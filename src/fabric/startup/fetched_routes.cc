@@ -110,6 +110,15 @@ void FetchedRoutes::ask_host(const Flow& flow, NodeId host) {
   node_.transport.send(host, msg::Query{dated_id(node_.now(), 0), flow, msg::Asker::kSearch});
 }
 
+bool FetchedRoutes::ask_every_host(const Flow& flow) {
+  if (!questions_.open(node_.now())) return false;
+  for (const SiteMembers& site : node_.peers.membership()->sites) {
+    for (const HostRecord& host : *site.hosts) ask_host(flow, host.node.id);
+    questions_.spend(node_.now(), site.hosts->size());
+  }
+  return true;
+}
+
 void FetchedRoutes::ask_about(const Key& key) {
   if (const Entry* hint = find(key)) ask_host(key.flow, hint->host);
   if (!fetches(key.shard))

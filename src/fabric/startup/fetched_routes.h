@@ -32,7 +32,9 @@ class FetchedRoutes {
   bool tell(Peer& asker, const Flow& flow);
   void tell_when_learnt(const Peer& asker, const Flow& flow) { waiters_.add(asker, flow); }
 
-  // These two need a membership.
+  // These need a membership.
+  // False if too many have been asked lately.
+  bool ask_every_host(const Flow& flow);
   Time ask_agents();
   // There may be more hosts.
   void ask_agents_again() { asks_again_ = true; }
@@ -65,6 +67,7 @@ class FetchedRoutes {
   Sweeper sweeper_;
   RouteWaiters waiters_{node_};
   FetchSweep sweep_;
+  TokenBucket questions_{50'000, 10'000};
   bool asks_again_ = false;
   Periodic next_sweep_{3s};
 };

@@ -188,6 +188,9 @@ struct StartupForwarder::Speaker {
                          (may_be_open && uses_routes() && routes.tunnel(packet, key));
     const bool asks = !is_done && may_be_open && may_ask;
     if (asks && fetches_routes()) routes.ask_about(key);
+    // A fetch may have been lost, and the site that gets the packet would reset its client before the next.
+    if (asks && packet.kind == PacketKind::kTcp && fetches_routes() && passer.may_strand())
+      routes.ask_every_host(packet.flow);
     if (is_done || (may_pass && passer.pass_on(packet.bytes, key, received))) {
       node.counters.add(Counter::kPlayerPackets);
       return true;

@@ -76,15 +76,11 @@ Duration StuckClients::note_resend(const Packet& packet, Time received) {
 }
 
 void StuckClients::search() {
-  for (size_t left = sought_.size(); left > 0 && allowance_.open(node_.now()); --left) {
+  for (size_t left = sought_.size(); left > 0; --left, sought_.pop_front()) {
     const Flow flow = sought_.front();
-    sought_.pop_front();
     const auto client = clients_.find(flow);
     if (client == clients_.end() || !client->second.is_sought) continue;
-    for (const SiteMembers& site : node_.peers.membership()->sites) {
-      for (const HostRecord& host : *site.hosts) routes_.ask_host(flow, host.node.id);
-      allowance_.spend(node_.now(), site.hosts->size());
-    }
+    if (!routes_.ask_every_host(flow)) return;
     if (++client->second.searches < kSearches) sought_.push_back(flow);
   }
 }

@@ -51,7 +51,6 @@ class StuckClients {
   std::map<NodeId, SilentHost> hosts_;
   absl::flat_hash_map<Flow, Resends> clients_;
   std::deque<Flow> sought_;
-  TokenBucket allowance_{50'000, 10'000};  // Of questions for those.
   Periodic questions_{2 * kBeat};
   Periodic sweeps_{kMargin};
 };

@@ -6,7 +6,7 @@ namespace ff {
 namespace {
 
 constexpr uint64_t kDatagramsPerPing = 8;
-constexpr uint64_t kCopyFollowsWithin = 16;  // Datagrams.
+constexpr uint64_t kCopyFollowsWithin = 16;  // Datagrams, on a lossy link that sends each twice.
 constexpr unsigned kSequenceBitsPerLife = 44;
 constexpr unsigned kSequenceBitsPerMs = 20;
 constexpr uint64_t kFirstStartupSequence = uint64_t{1} << 63;
@@ -36,15 +36,20 @@ size_t envelope_bytes(const NodeInfo& self) {
   return 1 + 2 * (5 + 1 + endpoint) + 1 + 1 + 3;
 }
 
-// A startup forwarder speaks under its predecessor's id until it hears of its own, which others may read
-// first. The players' packets that it passes on are dated, so a replay of them soon counts for nothing.
-bool only_passes_packets(Bytes body) {
+template <typename Kind>
+bool has_only(Bytes body) {
   bool has_other = body.empty();
-  return msg::read_all(body,
-                       [&]<typename Message>(const Message& /*message*/) {
-                         has_other |= !std::is_same_v<Message, msg::Passed>;
-                       }) &&
-         !has_other;
+  const auto note = [&]<typename Message>(const Message&) { has_other |= !std::is_same_v<Message, Kind>; };
+  return msg::read_all(body, note) && !has_other;
+}
+
+// Each names the question or the hold that it is about, so a repeat of it changes nothing.
+Bytes answers_among(Bytes body, Writer& answers) {
+  msg::read_all(body, [&]<typename Message>([[maybe_unused]] const Message& message) {
+    if constexpr (msg::kIn<Message, msg::mp_list<msg::Mine, msg::Absent, msg::NotMine>>)
+      msg::write(answers, message);
+  });
+  return answers.bytes();
 }
 
 Peer* registered_at_address(Peers& peers, SiteId site, const Endpoint& address, SiteId own_site) {
@@ -293,15 +298,20 @@ Peer& Transport::onward_hop(const Peer& last_hop, Peer& to, const msg::Relay& re
 }
 
 void Transport::pass_on(const Letter& letter, const msg::Relay& relay) {
-  // Its predecessor may have relayed a copy, and its replay windows are gone.
-  if (is_startup_forwarder_ && relay.channel == Channel::kTunnel) return;
+  msg::Relay next = relay;
+  Writer answers;
+  // Its predecessor may have relayed a copy of a packet, and its replay windows are gone. A question goes
+  // only where packets go, so that its answer shows that they arrive.
+  if (is_startup_forwarder_ && relay.channel == Channel::kTunnel) {
+    next.messages = answers_among(relay.messages, answers);
+    if (next.messages.empty()) return;
+  }
   Peer* to = relay.channel <= Channel::kLiveness ? learn(relay.to) : nullptr;
   if (to == nullptr) return;
   counters_.add(Counter::kRelayed);
   Peer& hop = onward_hop(*letter.from, *to, relay);
   if (&hop == to)
-    return enclose(hop, letter.dscp, relay.urgent, msg::Relayed{relay.from, relay.channel, relay.messages});
-  msg::Relay next = relay;
+    return enclose(hop, letter.dscp, relay.urgent, msg::Relayed{relay.from, relay.channel, next.messages});
   next.to = address_for(hop, *to);
   ++next.hops;
   enclose(hop, letter.dscp, relay.urgent, next);
@@ -381,13 +391,7 @@ bool Transport::is_fresh(Peer& from, const Header& header) {
   Peer::Link& link = from.links[static_cast<size_t>(header.channel)];
   if (link.mark == nullptr && find_mark_) link.mark = find_mark_(header.from, header.channel);
   if (!link.received) link.received = std::make_unique<ReplayWindow>(link.mark != nullptr ? *link.mark : 0);
-  if (!link.received->accept(header.sequence)) {
-    // A lossy link's second copy follows its first closely.
-    if (header.sequence >= kFirstStartupSequence &&
-        link.received->next() - header.sequence > kCopyFollowsWithin)
-      send(from, msg::Outdated{link.received->next(), header.channel});
-    return false;
-  }
+  if (!link.received->accept(header.sequence)) return false;
   if (link.mark != nullptr) *link.mark = std::max(*link.mark, header.sequence + 1);
   return true;
 }
@@ -435,7 +439,9 @@ std::optional<Letter> Transport::open(Bytes datagram) {
 
   Peer* from = peers_.learn({header.from, header.site, sender, sender}, false);
   if (from == nullptr) {
-    Peer* successor = header.sequence >= kFirstStartupSequence && only_passes_packets(body)
+    // A startup forwarder speaks under its predecessor's id until it hears of its own, which others may read
+    // first. The players' packets that it passes on are dated, so a replay of them soon counts for nothing.
+    Peer* successor = header.sequence >= kFirstStartupSequence && has_only<msg::Passed>(body)
                           ? registered_at_address(peers_, header.site, sender, self_.site)
                           : nullptr;
     if (successor == nullptr) return drop(Counter::kDatagramRetiredSender);
@@ -445,7 +451,19 @@ std::optional<Letter> Transport::open(Bytes datagram) {
   // outdate.
   if (header.sequence >= kFirstStartupSequence && sender != address_of(from->info, self_.site))
     return drop(Counter::kDatagramMisaddressed);
-  if (!is_fresh(*from, header)) return drop(Counter::kDatagramReplayed);
+  if (!is_fresh(*from, header)) {
+    // Our own numbers may be outdated too. So that word goes alone and by no relay, is read whatever its
+    // number, and is never answered.
+    if (has_only<msg::Outdated>(body)) return Letter{.from = from, .body = body, .channel = header.channel};
+    const uint64_t next = from->links[static_cast<size_t>(header.channel)].received->next();
+    if (header.sequence >= kFirstStartupSequence && next - header.sequence > kCopyFollowsWithin) {
+      Batch& batch = batch_for(*from, Channel::kTunnel, 0);
+      if (!batch.empty()) dispatch(batch);
+      batch.relays = true;
+      dispatch(append(batch, msg::Outdated{next, header.channel}, room_));
+    }
+    return drop(Counter::kDatagramReplayed);
+  }
   watch_.on_header(*from, header);
   if (watch_.take(*from, body, datagram.size())) return std::nullopt;
   // Flow-table messages may have queued for long, so they say little about the present.
