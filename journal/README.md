@@ -681,6 +681,10 @@ Entries from before 0.5.0 use these names:
 - [`site retire` retired nodes that its guard had not seen](bugs/retired-after-the-guard.md) (0.4.0)
 - [A log that nobody read hung the node](bugs/stalled-log.md) (0.3.0)
 - [A startup forwarder whose fetch was lost passed its players to a site that reset them](bugs/lost-fetch-beside-a-cut.md) (0.6.0)
+- [Two resumed forwarders told each other for ever that their numbers were outdated](bugs/outdated-storm.md) (0.6.0)
+- [A startup forwarder dropped the answers that would have spared a client](bugs/answers-through-a-startup-forwarder.md) (0.6.0)
+- [Half of an even panel called a connection gone that had opened beyond a split](bugs/half-of-a-panel.md) (0.6.0)
+- [A connection that opened in the middle of a cut was reset with its host's others](bugs/late-handshake.md) (0.6.0)
 - [`status` said that a site could be lost when it could not know](bugs/status-and-etcd.md) (0.3.0)
 - ["Can lose a site" said yes of the only relay](bugs/status-and-relays.md) (0.4.0)
 - [`status` said "no quorum" for a moment after a site's loss](bugs/status-while-seats-move.md) (0.4.0)
