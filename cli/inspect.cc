@@ -30,7 +30,7 @@ void print_panels(const json& report, const Settings& own) {
   }
   if (report["panels_in_place"] == false) {
     fmt::print("Votes are moving between sites.\n");
-  } else if (copies != std::min(own.panels.copies, roll)) {
+  } else if (copies != std::min(own.founding_panels().copies, roll)) {
     fmt::print(
         "The fabric keeps {} copies, whatever this file says; `flowfabric site copies` changes that.\n",
         copies);

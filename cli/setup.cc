@@ -49,7 +49,7 @@ void add_init(CLI::App& app) {
   CLI::App* init = app.add_subcommand("init", "Write the key, certificates and node files of a small fabric");
   init->add_option("FOLDER", arguments->folder, "Where to write them")->required();
   init->add_option("--site", arguments->sites,
-                   "NAME=FORWARDER_ADDRESS,AGENT_ADDRESS, once for each of 1 to 16 sites (default: three "
+                   "NAME=FORWARDER_ADDRESS,AGENT_ADDRESS, once for each of 1 to 32 sites (default: three "
                    "sites on loopback)")
       ->allow_extra_args(false);
   init->add_option("--address", arguments->starter.service_addresses, "An anycast address; may be repeated")

@@ -19,7 +19,7 @@ using ConnId = uint32_t;    // One attempt to connect.
 using ServerId = uint32_t;  // One life of a game server.
 inline constexpr ConnId kNoConn = 0;
 inline constexpr ServerId kNoServer = 0x7fffffff;
-inline constexpr uint8_t kNoSite = 15;
+inline constexpr uint8_t kNoSite = 63;
 
 enum class Ending : uint8_t { kNotYet, kOpen, kClosed, kVanished, kReset, kRefused, kHung };
 std::string_view name_of(Ending ending);
@@ -133,8 +133,8 @@ struct Story {
   ConnId conn = kNoConn;
   ServerId server = kNoServer;           // The first to be handed a packet.
   ServerId previous_server = kNoServer;  // That of the 5-tuple's last use.
+  uint32_t sites_seen = 0;               // A bit for each site since `first_site`, and for that one.
   uint16_t group = 0;
-  uint16_t sites_seen = 0;       // A bit for each site since `first_site`, and for that one.
   uint8_t first_site = kNoSite;  // Where its packets went when it was established.
   uint8_t last_site = kNoSite;
   uint8_t counts_at = kNoSite;    // The same, unless the fabric itself sent it across an even split.

@@ -33,11 +33,11 @@ inline constexpr size_t kTagBytes = 16;
 
 // A tag as two big-endian words.
 struct TagWords {
-  static constexpr uint64_t kStart = 253U << 16 | kTagBytes << 8 | 0xf7;
-  static constexpr uint8_t kLastBit = 0x10;
-  static constexpr uint8_t kGreetingBit = 0x20;  // In TCP, which has none, it is `turns_down_syn`.
-  static constexpr uint8_t kOriginalBit = 0x40;
-  static constexpr uint8_t kResendBit = 0x80;
+  static constexpr uint64_t kStart = 253U << 16 | kTagBytes << 8 | 0xf4;  // Its last two bits are flags.
+  static constexpr uint16_t kGreetingBit = 0x40;  // In TCP, which has none, it is `turns_down_syn`.
+  static constexpr uint16_t kOriginalBit = 0x80;
+  static constexpr uint16_t kResendBit = 0x100;
+  static constexpr uint16_t kLastBit = 0x200;
 
   uint64_t sender = 0;
   uint64_t times = 0;
@@ -58,8 +58,8 @@ struct TagWords {
     store_be(at, sender);
     store_be(at + 8, times);
   }
-  bool is_tag() const { return sender >> 40 == kStart; }
-  bool has(uint8_t bit) const { return (sender >> 32 & bit) != 0; }
+  bool is_tag() const { return sender >> 42 == kStart >> 2; }
+  bool has(uint16_t bit) const { return (sender >> 32 & bit) != 0; }
   void read_into(Tag& tag, Time now) const {
     const auto ago = static_cast<int32_t>(now.time_since_epoch().count() - (times >> 32));
     tag.conn = static_cast<ConnId>(sender);

@@ -9,7 +9,7 @@ namespace {
 constexpr int kPrefixShift = 8;
 constexpr size_t kResilientBuckets = 4096;
 
-bool has(uint16_t sites, int site) { return (sites >> site & 1) != 0; }
+bool has(uint32_t sites, int site) { return (sites >> site & 1) != 0; }
 
 bool concerns(const Event& event, const Routes::Forwarder& forwarder) {
   return forwarder.site == event.site && (event.forwarder < 0 || forwarder.number == event.forwarder);
@@ -199,7 +199,7 @@ int Routes::site_by_share(double place) const {
 }
 
 // Draws again until the site is usable, so that a prefix stays put when some other site comes or goes.
-int Routes::displace(int home, uint64_t prefix_hash, uint16_t usable) const {
+int Routes::displace(int home, uint64_t prefix_hash, uint32_t usable) const {
   constexpr int kMostDraws = 256;
   for (int draw = 0; draw < kMostDraws && topology_->displaced == Topology::Displaced::kSpread; ++draw) {
     if (const int site = site_by_share(share_of(hash_of(prefix_hash, draw))); has(usable, site)) return site;
@@ -212,7 +212,7 @@ int Routes::displace(int home, uint64_t prefix_hash, uint16_t usable) const {
   return nearest;
 }
 
-uint8_t Routes::site_among(uint16_t usable, uint32_t address) const {
+uint8_t Routes::site_among(uint32_t usable, uint32_t address) const {
   const uint64_t prefix_hash = hash_of(seed_, address >> kPrefixShift);
   int site = site_by_share(place_of(address));
   if (!has(usable, site)) site = displace(site, prefix_hash, usable);

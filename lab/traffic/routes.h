@@ -52,7 +52,7 @@ class Routes {
   // Whether it sees none because faults had killed or frozen every forwarder, and not because any withdrew.
   bool sees_all_stopped(uint32_t address, Time now) const;
   // If every site announced its best route.
-  uint8_t meant_site(uint32_t address) const { return site_among(UINT16_MAX, address); }
+  uint8_t meant_site(uint32_t address) const { return site_among(UINT32_MAX, address); }
   std::optional<RouteChoice> choose(uint32_t address, uint64_t flow_hash, Time now) const;
   // For a packet that is aimed at one site.
   std::optional<uint32_t> choose_in(int site, uint32_t address, uint64_t flow_hash, Time now) const;
@@ -73,7 +73,7 @@ class Routes {
   struct Table {
     Time since;
     std::vector<std::shared_ptr<const SiteRoutes>> sites;
-    uint16_t usable = 0;  // A bit for each site with the best announcement of all.
+    uint32_t usable = 0;  // A bit for each site with the best announcement of all.
     bool all_stopped = false;
   };
   struct Shift {
@@ -91,8 +91,8 @@ class Routes {
   std::optional<double> place_within(int site, uint32_t address, uint64_t flow_hash) const;
   uint32_t pick(const SiteRoutes& routes, int site, uint32_t address, uint64_t flow_hash) const;
   int site_by_share(double place) const;
-  int displace(int home, uint64_t prefix_hash, uint16_t usable) const;
-  uint8_t site_among(uint16_t usable, uint32_t address) const;
+  int displace(int home, uint64_t prefix_hash, uint32_t usable) const;
+  uint8_t site_among(uint32_t usable, uint32_t address) const;
 
   std::shared_ptr<const Topology> topology_;
   std::shared_ptr<const Quantiles<Duration>> convergence_;

@@ -9,7 +9,7 @@
 namespace ff {
 
 constexpr size_t kMinSites = 1;
-constexpr size_t kMaxSites = 16;
+constexpr size_t kMaxSites = 32;
 constexpr size_t kMaxServices = 64;
 constexpr size_t kMaxAddressesOfAService = 256;
 constexpr size_t kMaxForwardersPerSite = 1024;

@@ -4,12 +4,14 @@
 #include <map>
 #include <numeric>
 #include <ranges>
+#include <set>
 
 namespace ff {
 namespace {
 
 constexpr int kUnmeasuredMs = 1000;
 constexpr int kAsNearWithinMs = 5;
+constexpr int kSearchesForCentre = 3;
 
 using SiteOrder = std::vector<SiteId>;  // Every site, the most wanted first.
 
@@ -48,7 +50,25 @@ int total_wait_ms(const Membership& membership, Panel panel, SiteSet live,
   return total;
 }
 
-// The present panel stays if it is about as good as the best of that size among the `candidates`.
+// Swaps one voter for another of the `candidates` for as long as that shortens the wait.
+std::pair<int, SiteSet> best_by_swaps(SiteSet voters, SiteSet candidates, const SiteOrder& sites,
+                                      const auto& wait_of) {
+  std::pair best{wait_of(voters), voters};
+  do {
+    voters = best.second;
+    for (const SiteId leaver : sites) {
+      for (const SiteId heir : sites) {
+        if (!voters.has(leaver) || voters.has(heir) || !candidates.has(heir)) continue;
+        const SiteSet other = (voters & ~SiteSet::only(leaver)) | SiteSet::only(heir);
+        if (const int wait = wait_of(other); wait < best.first) best = {wait, other};
+      }
+    }
+  } while (best.second != voters);
+  return best;
+}
+
+// The present panel stays if it is about as good as the best of that size among the `candidates`. There are
+// too many panels to try all, so the search sets out from the best of the sites' neighbourhoods.
 SiteOrder most_central(const Membership& membership, Panel present, size_t size, SiteSet candidates,
                        SiteSet live) {
   SiteOrder order(membership.sites.size());
@@ -56,13 +76,21 @@ SiteOrder most_central(const Membership& membership, Panel present, size_t size,
   std::vector nearest(order.size(), order);
   for (const SiteId from : order)
     std::ranges::sort(nearest[from], {}, [&](SiteId to) { return round_trip_ms(membership, from, to); });
+  const auto wait_of = [&](SiteSet voters) {
+    return total_wait_ms(membership, Panel::of(voters), live, nearest);
+  };
+  std::set<std::pair<int, SiteSet::Bits>> neighbourhoods;
+  for (const SiteOrder& neighbours : nearest) {
+    SiteSet voters;
+    for (const SiteId site : neighbours) voters.set(site, candidates.has(site) && voters.size() < size);
+    if (size > 0 && voters.size() == size) neighbourhoods.emplace(wait_of(voters), voters.bits());
+  }
   std::pair best{INT32_MAX, present.voters};
-  for (uint32_t bits = 0; bits < 1U << order.size(); ++bits) {
-    const Panel panel = Panel::of(SiteSet::of_bits(bits));
-    if (panel.size != size || !candidates.includes(panel.voters)) continue;
-    const int bonus = panel == present ? kAsNearWithinMs * static_cast<int>(live.size()) : 0;
-    const int wait = total_wait_ms(membership, panel, live, nearest) - bonus;
-    if (wait < best.first) best = {wait, panel.voters};
+  if (present.size == size && !present.has_empty_seats() && candidates.includes(present.voters))
+    best.first = wait_of(present.voters) - kAsNearWithinMs * static_cast<int>(live.size());
+  for (const auto& [wait, start] : neighbourhoods | std::views::take(kSearchesForCentre)) {
+    const auto found = best_by_swaps(SiteSet::of_bits(start), candidates, order, wait_of);
+    if (found.first < best.first) best = found;
   }
   std::ranges::stable_partition(order, [&](SiteId site) { return best.second.has(site); });
   return order;

@@ -13,6 +13,7 @@ namespace ff {
 
 constexpr size_t kFewestCopies = 3;  // Unless the sites are fewer.
 constexpr size_t kMostCopiesByDefault = 7;
+constexpr size_t kCopiesOfManySites = 5;  // If a fabric is founded with more. No two losses close a shard.
 
 // What the operator asks for. A node's file counts only until etcd has them.
 struct PanelTerms {

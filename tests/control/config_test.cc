@@ -105,8 +105,10 @@ TEST_F(ConfigTest, NamesTheLineAndKeyOfEachMistake) {
 
 TEST_F(ConfigTest, RefusesWhatCannotWork) {
   const std::vector<std::array<std::string, 3>> cases{
-      {R"("s2")", R"("a","b","c","d","e","f","g","h","i","j","k","l","m","n","o")",
-       "sites: expected 1 to 16 entries, found 17"},
+      {R"("s2")",
+       R"("a","b","c","d","e","f","g","h","i","j","k","l","m","n","o","p","q","r","s","t","u","v","w","x",
+                     "y","z","aa","ab","ac","ad","ae")",
+       "sites: expected 1 to 32 entries, found 33"},
       {R"("s2")", R"("s1")", R"("s1" is used twice)"},
       {R"("h0")", R"("<b>/")", "agent.name: a name has"},
       {"127.0.0.1:7000", "0.0.0.0:7000", "cannot be a wildcard"},

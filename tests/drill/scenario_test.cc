@@ -58,7 +58,7 @@ TEST(ScenarioReader, NamesTheKeyAndLineOfEachMistake) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"# nothing", "s.toml:1: the scenario is empty"},
       {"\nsede = 1", "s.toml:2: sede: unknown key"},
-      {"[topology]\nsites = 17", "s.toml:2: topology.sites"},
+      {"[topology]\nsites = 33", "s.toml:2: topology.sites"},
       {"[topology]\nsites = 3\nsite_share = [1, 2]", "s.toml:3: topology.site_share: expected 3 entries"},
       {"[topology]\nsites = 3\nsite_share = [0, 0, 0]", "s.toml:3: topology.site_share"},
       {"[topology]\nsites = 3\nsite_rtt_ms = [[0, 1, 1],\n[1, 0],\n[1, 1, 0]]",

@@ -248,6 +248,42 @@ TEST(Sites, SixteenWithFiveCopiesOutliveALoss) {
   EXPECT_EQ(stage.newcomers_refused(), 0U);
 }
 
+TEST(Sites, ThirtyTwoOutliveTwoLossesInTurn) {
+  Plan plan = changing(kMaxSites);
+  plan.settings.copies_are_unsaid = true;
+  ChangingStage stage(plan);
+  EXPECT_TRUE(stage.has(kMaxSites, 5));
+  SiteSet dark;
+  for (const SiteId site : {31, 16}) {
+    for (int turn = 0; turn < 4; ++turn) stage.connect();
+    const auto before = stage.reset();
+    stage.darken(site);
+    dark.add(site);
+    stage.run_for(2s);
+    EXPECT_GT(stage.reset(), before);
+    for (const Connection& one : stage.world.history.connections())
+      EXPECT_TRUE(dark.has(one.server->site) ? one.ended.has_value() : one.end == End::kClosed) << one.name();
+  }
+  EXPECT_EQ(stage.newcomers_refused(), 0U);
+}
+
+TEST(Sites, OnlyAFabricThatIsFoundedWithEightKeepsFiveCopiesByDefault) {
+  struct Case {
+    size_t founders;
+    size_t later;
+    bool is_unsaid;
+    size_t copies;
+  };
+  for (const auto [founders, later, is_unsaid, copies] :
+       {Case{7, 0, true, 7}, {8, 0, true, 5}, {8, 0, false, 7}, {7, 1, true, 7}}) {
+    Plan plan = changing(founders + later, later);
+    plan.settings.copies_are_unsaid = is_unsaid;
+    ChangingStage stage(plan);
+    if (later > 0) stage.world.etcd.add_site(founders);
+    stage.expect_quiet_change_to(founders + later, copies);
+  }
+}
+
 TEST(Sites, OneThatLacksEtcdLearnsOfANewSiteAndCarriesItsPlayers) {
   ChangingStage stage(changing(4, 1));
   stage.world.etcd.add_lag(2, 1h);

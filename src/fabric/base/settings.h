@@ -30,6 +30,7 @@ struct Settings {
   // A forwarder's UDP votes, which do not count against max_flows. With none, as many as that.
   std::optional<size_t> max_udp_flows;
   PanelTerms panels{};
+  bool copies_are_unsaid = false;  // By the node's file.
   ServiceChange service_change{};
   // Unless empty, an agent's replies leave through forwarders in these sites, so that a host behind a source
   // check can serve. It is off since each reply then crosses one more machine. Turn it on in clouds and on
@@ -39,6 +40,11 @@ struct Settings {
   Shortcuts forgone{};  // Only the simulator sets any.
 
   bool takes(Shortcut shortcut) const { return !forgone[static_cast<size_t>(shortcut)]; }
+
+  PanelTerms founding_panels() const {
+    return {copies_are_unsaid && sites > kMostCopiesByDefault ? kCopiesOfManySites : panels.copies,
+            panels.central};
+  }
 
   // For verdicts, and for being in touch. Votes and lookups count by Seats::panel().
   Roll roll() const { return heard_roll.sites.empty() ? Roll{SiteSet::first(sites)} : heard_roll; }

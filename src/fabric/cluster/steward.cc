@@ -274,7 +274,7 @@ void Steward::change_roll_and_panels() {
                          (leads_fabric() ? Duration{} : kStandInForMonitorsAfter);
   if (node_.clocks.awake() - *panels_wanted_since_ < after) return;
   if (roll && roll_asked_.is_due(roll->based_on, node_.now())) ports_.change_membership(*roll);
-  if (table != nullptr) ask_for(*table);
+  if (table != nullptr) ask_for(*table, panel_watch_.terms());
 }
 
 bool Steward::Asked::is_due(Revision wanted_on, Time now) {
@@ -290,19 +290,19 @@ void Steward::renew_tenures() {
     ask_for({site, seating.forwarders, seating.revision, /*urgent=*/true, /*anew=*/true});
 }
 
-void Steward::ask_for(const PanelTable& table) {
+void Steward::ask_for(const PanelTable& table, PanelTerms terms) {
   const Revision based_on = newest_seating(*node_.peers.membership());
   if (panels_asked_.is_due(based_on, node_.now()))
-    ports_.change_membership(DealPanels{table, based_on, panel_watch_.terms()});
+    ports_.change_membership(DealPanels{table, based_on, terms});
 }
 
 // A fabric's first write to its seats decides how many sites vote, whatever other nodes' files may say.
 void Steward::ask_for(const Reseat& change) {
   const Settings& settings = node_.settings;
-  if (settings.panels.copies < settings.sites &&
-      newest_seating(*node_.peers.membership()) == Revision::kNone) {
+  const PanelTerms terms = settings.founding_panels();
+  if (terms.copies < settings.sites && newest_seating(*node_.peers.membership()) == Revision::kNone) {
     const Seating first = change.applied_to({}, settings.shards, Revision::kNone);
-    return ask_for(first_panels(settings.sites, settings.panels, first.seats));
+    return ask_for(first_panels(settings.sites, terms, first.seats), terms);
   }
   if (is_rival(change, asked_for_) && node_.now() - asked_at_ < kAskAgainAfter) return;
   asked_for_ = change;

@@ -60,7 +60,7 @@ class Steward {
   SiteSet staffed_sites() const;
   void change_roll_and_panels();
   void ask_for(const Reseat& change);
-  void ask_for(const PanelTable& table);
+  void ask_for(const PanelTable& table, PanelTerms terms);
 
   Node& node_;
   const Monitor& monitor_;

@@ -60,7 +60,9 @@ struct Hold {
   Flow flow;
   uint16_t backend : 10;
   uint16_t server_number : 6;
-  State state;
+  State state : 2;
+  SiteId via_site_high : 1;  // See via_site(). A table of up to 16 sites has 0 here.
+  uint8_t : 0;
   Attempt attempt : 2;
   // That end's numbers are so near its ISN that a window would reach back beyond it.
   bool client_is_young : 1;
@@ -75,8 +77,8 @@ struct Hold {
     struct {
       bool client_fin : 1;
       bool server_fin : 1;
-      bool awaited : 1;     // It is being nudged, and the client has not resumed since the gap.
-      SiteId via_site : 4;  // Of `via`, which may have been replaced long since.
+      bool awaited : 1;  // It is being nudged, and the client has not resumed since the gap.
+      SiteId via_site_low : 4;
       bool attempt_server_fin : 1;
     };
     UdpFlags udp_flags;
@@ -148,9 +150,12 @@ struct Hold {
   // The kernel passed each end's last packet then.
   void on_unseen_packets(Seconds client, Seconds server);
 
+  // Of `via`, which may have been replaced long since.
+  SiteId via_site() const { return static_cast<SiteId>(via_site_high * 16 + via_site_low); }
   void came_through(const NodeInfo& forwarder, uint32_t seq) {
     via = forwarder.id;
-    via_site = forwarder.site;
+    via_site_low = forwarder.site % 16;
+    via_site_high = forwarder.site / 16;
     // A later number, as on a bare ACK, shows that the client has yet to resend what was lost.
     if (static_cast<int32_t>(seq - client_acked) <= 0) awaited = false;
   }
@@ -222,7 +227,7 @@ struct Hold {
   bool is_verified(const Packet& packet) const;
   void finish_if_both_closed();
 };
-static_assert(kMaxBackendsPerHost == 1 << 10);
+static_assert(kMaxBackendsPerHost == 1 << 10 && kMaxSites == 1 << 5);
 static_assert(sizeof(Hold) == 96 && std::is_trivially_copyable_v<Hold>);
 
 }  // namespace ff

@@ -35,7 +35,7 @@ void require_intact(bool intact) {
 // Reading a damaged flag as a bool would be undefined.
 bool is_bool(const bool& flag) { return *reinterpret_cast<const uint8_t*>(&flag) <= 1; }
 
-bool intact(const Hold& hold) { return hold.backend < kMaxBackendsPerHost && hold.via_site < kMaxSites; }
+bool intact(const Hold& hold) { return hold.backend < kMaxBackendsPerHost; }
 
 }  // namespace
 

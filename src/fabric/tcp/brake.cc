@@ -8,7 +8,7 @@ bool Brake::is_unanswered(const Hold& hold, const Packet& reply) {
   const Time now = node_.clocks.awake();
   const Wait& wait =
       waits_.try_emplace(hold.id, Wait{now, hold.server_acked != hold.server_next}).first->second;
-  const bool way_is_cut = cut_off_.has(hold.via_site) && !node_.peers.alive(hold.via);
+  const bool way_is_cut = cut_off_.has(hold.via_site()) && !node_.peers.alive(hold.via);
   return (wait.began_earlier && way_is_cut) || now - wait.since >= kBrakeAfterUnanswered;
 }
 
