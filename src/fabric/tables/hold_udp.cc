@@ -39,7 +39,8 @@ void Hold::follow_udp_server(const Packet& packet, Seconds now) {
 }
 
 void Hold::count_error(Seconds now) {
-  if (std::exchange(state, State::kAtClosedPort) != State::kAtClosedPort) {
+  if (state != State::kAtClosedPort) {
+    state = State::kAtClosedPort;
     udp_closes_at = now + kAfterLastPacket;
     udp.errors = 0;
   }
