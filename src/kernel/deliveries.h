@@ -125,7 +125,12 @@ inline bool is_misled(const FlowKey& flow, const Endpoint& client, const Endpoin
 }
 
 // For a packet that is not in hand, as when it comes from a shaper that the agent has yet to notice.
-inline void guess_question(const FlowKey& peer, const Endpoint& server) {
+// A process's question about a socket comes here too. A packet can interrupt that, so the key must not be in
+// `hands`.
+inline void guess_question(const Endpoint& client, const Endpoint& server, bool is_tcp) {
+  const FlowKey peer = peer_of(client, server, is_tcp, true);
+  // An ICMP error is looked up like the datagram that it quotes, so this overrules no note.
+  if (client.port == 0 || (is_tcp && !is_known_server(peer)) || find_question(peer) != nullptr) return;
   note_question(peer, server, false);
   if (Question* question = questions.find(peer))
     question->is_guessed = peer.is_tcp == 0 && is_anycast(server.address);
@@ -174,13 +179,11 @@ inline int delivering_locally(bpf_sk_lookup* lookup) {
   const bool is_in_hand =
       packet->buffer != 0 && flow.client.address == client.address && flow.is_tcp == is_tcp;
   if (is_in_hand && packet->is_routine && target.server == flow.end) return SK_PASS;
-  hand->peer = peer_of(client, target.server, is_tcp, true);
   if (!is_in_hand) {
-    // An ICMP error is looked up like the datagram that it quotes, so this overrules no note.
-    if ((!is_tcp || is_known_server(hand->peer)) && find_question(hand->peer) == nullptr)
-      guess_question(hand->peer, target.server);
+    guess_question(client, target.server, is_tcp);
     return SK_PASS;
   }
+  hand->peer = peer_of(client, target.server, is_tcp, true);
   if (packet->kind == Watch::kTurnedSyn) return SK_PASS;
   const bool is_first = !is_tcp || packet->kind == Watch::kSyn;
   if (packet->kind != Watch::kDirect && is_misled(flow, client, target.server, is_first)) {
