@@ -52,6 +52,7 @@ Entries from before 0.5.0 use these names:
 - [Clients that keep their port](fixed-ports.md) (0.3.0)
 - [Making the Spin model small enough to run on every commit](model.md) (0.1.0)
 - [Panels: a few sites vote on each shard](panels.md) (0.5.0)
+- [Thirty-two sites](thirty-two-sites.md) (0.6.0)
 - [The two usual designs, built and drilled beside ours](usual-designs.md) (0.1.0)
 - [The wait at connect](wait-at-connect.md) (0.1.0)
 - [A client that meets a full accept queue twice is refused](full-accept-queue.md) (0.5.1)
@@ -669,6 +670,7 @@ Entries from before 0.5.0 use these names:
 - [A named target never learnt an IPv6 path's MTU from its fragments](bugs/too-big-for-fragments.md) (0.5.1)
 - [TCP players hung behind a source check that no probe finds](bugs/unheard-syn-acks.md) (0.5.1)
 - [A reply came from a mapped port's target](bugs/unnoticed-shaper.md) (0.5.1)
+- [A reply came from another server's port](bugs/interrupted-socket-lookup.md) (0.6.0)
 
 ### Operating a fabric
 
