@@ -17,7 +17,7 @@ struct Node {
         self(info),
         ports(outside),
         first_id((uint64_t{life} << 40) + 1),
-        hasher(settings.keys.hash_seed, settings.shards),
+        hasher(settings.keys.hash_seed, settings.shards, settings.networks),
         clocks(start),
         peers(settings, self, clocks),
         lanes(settings, self, peers),

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <set>
 
+#include "membership/network_map.h"
+
 namespace ff {
 namespace {
 
@@ -185,10 +187,52 @@ std::vector<double> shares_of_weight(const Membership& membership) {
   return shares;
 }
 
+std::optional<SiteId> mapped_owner(const NetworkMap* networks, size_t shard, size_t sites) {
+  const std::optional<SiteId> owner =
+      networks != nullptr ? networks->owner_of(static_cast<ShardId>(shard)) : std::nullopt;
+  return owner && *owner < sites ? owner : std::nullopt;
+}
+
+// The players of a site that has left are likeliest to come in at the nearest one.
+void pin_anchors(PanelTable& table, const Membership& membership, const NetworkMap* networks) {
+  const SiteSet electors = membership.site_record.electors();
+  std::map<SiteId, SiteSet> anchors;
+  for (size_t shard = 0; shard < table.size(); ++shard) {
+    const std::optional<SiteId> owner = mapped_owner(networks, shard, membership.sites.size());
+    if (!owner) continue;
+    SiteSet& anchor = anchors[*owner];
+    if (anchor.empty()) anchor = Aim::first_of(nearest_to(membership, *owner), electors);
+    table[shard].anchor = anchor.lowest();
+  }
+}
+
+// The shards whose anchors follow the weights.
+struct FreeShards {
+  // Hashed connections fall into the map's shards too, so the free ones go to the sites that then lack some.
+  FreeShards(const PanelTable& table, std::vector<double> of_all, const NetworkMap* networks)
+      : shares(std::move(of_all)) {
+    for (size_t shard = 0; shard < table.size(); ++shard) {
+      if (const std::optional<SiteId> owner = mapped_owner(networks, shard, shares.size())) {
+        shares[table[shard].anchor.value_or(*owner)] -= 1.0 / static_cast<double>(table.size());
+      } else {
+        shards.push_back(shard);
+      }
+    }
+    if (networks == nullptr) return;
+    for (double& share : shares) share = std::max(share, 0.0);
+    const double total = std::accumulate(shares.begin(), shares.end(), 0.0);
+    for (double& share : shares) share = total > 0 ? share / total : 0;
+  }
+
+  std::vector<size_t> shards;
+  std::vector<double> shares;  // By site.
+};
+
 // Each holder's shards are dealt by themselves, and keep their anchors as far as the shares allow.
-void deal_anchors(PanelTable& table, std::span<const double> shares, std::span<const Seat> holders) {
+void deal_anchors(PanelTable& table, const FreeShards& free, std::span<const Seat> holders) {
+  const std::vector<double>& shares = free.shares;
   std::map<NodeId, std::vector<ShardPanel*>> hands;
-  for (size_t shard = 0; shard < table.size(); ++shard) hands[holders[shard].holder].push_back(&table[shard]);
+  for (const size_t shard : free.shards) hands[holders[shard].holder].push_back(&table[shard]);
   std::vector<double> owed;
   for (const double share : shares) owed.push_back(share > 0 ? 0 : -HUGE_VAL);
   for (auto& [holder, hand] : hands) {
@@ -235,9 +279,14 @@ void step_each(PanelTable& table, const Membership& membership, const PanelFacts
 
 }  // namespace
 
-PanelTable first_panels(size_t sites, PanelTerms terms, std::span<const Seat> holders) {
+PanelTable first_panels(size_t sites, PanelTerms terms, std::span<const Seat> holders,
+                        const NetworkMap* networks) {
   PanelTable table(holders.size());
-  if (!terms.central) deal_anchors(table, std::vector(sites, 1.0 / static_cast<double>(sites)), holders);
+  if (!terms.central) {
+    for (size_t shard = 0; shard < table.size(); ++shard)
+      table[shard].anchor = mapped_owner(networks, shard, sites);
+    deal_anchors(table, {table, std::vector(sites, 1.0 / static_cast<double>(sites)), networks}, holders);
+  }
   for (ShardPanel& entry : table) {
     const auto is_near = [&](SiteId site) {
       return (site + sites - entry.anchor.value_or(0)) % sites < terms.copies;
@@ -247,14 +296,14 @@ PanelTable first_panels(size_t sites, PanelTerms terms, std::span<const Seat> ho
   return table;
 }
 
-bool anchors_are_off(const Membership& membership) {
+bool anchors_are_off(const Membership& membership, const NetworkMap* networks) {
   const PanelTable& table = membership.panels->table;
   if (!membership.panels->anchor(0)) return false;
-  const std::vector<double> shares = shares_of_weight(membership);
-  return SiteSet::first(shares.size()).count([&](SiteId site) {
-    const double wanted = shares[site] * static_cast<double>(table.size());
-    const auto dealt =
-        static_cast<double>(std::ranges::count(table, std::optional(site), &ShardPanel::anchor));
+  const FreeShards free(table, shares_of_weight(membership), networks);
+  return SiteSet::first(free.shares.size()).count([&](SiteId site) {
+    const double wanted = free.shares[site] * static_cast<double>(free.shards.size());
+    const auto dealt = static_cast<double>(
+        std::ranges::count_if(free.shards, [&](size_t shard) { return table[shard].anchor == site; }));
     return std::abs(dealt - wanted) > std::max(wanted / 10, 1.5);
   }) > 0;
 }
@@ -285,8 +334,11 @@ PanelTable next_panels(const Membership& membership, const PanelFacts& facts) {
   const auto is_anchored = [&](const ShardPanel& one) { return one.anchor && electors.has(*one.anchor); };
   if (!must_choose || facts.terms.central) {
     for (ShardPanel& one : table) one.anchor.reset();
-  } else if (facts.deals_again || !std::ranges::all_of(table, is_anchored)) {
-    deal_anchors(table, shares_of_weight(membership), seats_of_largest_site(membership));
+  } else {
+    pin_anchors(table, membership, facts.networks);
+    if (facts.deals_again || !std::ranges::all_of(table, is_anchored))
+      deal_anchors(table, {table, shares_of_weight(membership), facts.networks},
+                   seats_of_largest_site(membership));
   }
   step_each(table, membership, facts, facts.steady, improve);
   return table;

@@ -1,15 +1,18 @@
-// Which sites should vote on each shard. Shards are dealt to anchors by weight, and a panel is its anchor
-// and the nearest live sites. Any choice is safe, so long as a panel grows and strikes only when rule 11
-// allows.
+// Which sites should vote on each shard. Shards are dealt to anchors by weight, unless a map of networks
+// gives them to a site. A panel is its anchor and the nearest live sites. Any choice is safe, so long as a
+// panel grows and strikes only when rule 11 allows.
 #pragma once
 
 #include "membership/membership.h"
 
 namespace ff {
 
+class NetworkMap;
+
 // No weight or distance is known yet, so the sites get equal shares, and a panel is its anchor and the next
 // sites in the list. `holders` is a site's seats, within which each forwarder gets the same mix of anchors.
-PanelTable first_panels(size_t sites, PanelTerms terms, std::span<const Seat> holders);
+PanelTable first_panels(size_t sites, PanelTerms terms, std::span<const Seat> holders,
+                        const NetworkMap* networks = nullptr);
 
 // What a steward knows of the sites.
 struct PanelFacts {
@@ -24,12 +27,13 @@ struct PanelFacts {
   SiteSet whole{};
   PanelTerms terms{};
   SiteSet behind{};  // Live sites of which some home has not caught up.
+  const NetworkMap* networks = nullptr;
 
   bool operator==(const PanelFacts&) const = default;
 };
 
 // Whether some site's share of the anchors is off its share of the weight by more than a tenth.
-bool anchors_are_off(const Membership& membership);
+bool anchors_are_off(const Membership& membership, const NetworkMap* networks = nullptr);
 // Whether the seatings have the round trips between all of these sites.
 bool are_measured(const Membership& membership, SiteSet sites);
 

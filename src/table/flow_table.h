@@ -1,4 +1,5 @@
-// A table from 5-tuples to small packed values, kept by shard. A pointer into it lasts until the next change.
+// A table from 5-tuples to small packed values, kept by shard or by bucket. A pointer into it lasts until
+// the next change.
 #pragma once
 
 #include <vector>
@@ -9,9 +10,11 @@
 
 namespace ff {
 
+enum class KeptBy : uint8_t { kShard, kBucket };
+
 // The less full it may get, the shorter its searches. A `Value` with `kInBuckets` is kept in Buckets and
 // not in Slots. That takes less memory and erases faster, but needs one more step of prefetching.
-template <typename Value, uint32_t kFullestPercent = 80>
+template <typename Value, uint32_t kFullestPercent = 80, KeptBy kKeptBy = KeptBy::kShard>
 class FlowTable {
  public:
   explicit FlowTable(const Hasher& hasher)
@@ -25,6 +28,10 @@ class FlowTable {
     return total;
   }
 
+  Spot spot_of(const Key& key) const {
+    return {key.position(), kKeptBy == KeptBy::kShard ? key.shard : bucket_of(key.hash, v4_.size()),
+            key.flow.is_v4()};
+  }
   // What prefetch() has to read.
   void prefetch_shard(Spot spot) const {
     spot.v4 ? prefetch_lines(&v4_[spot.shard], 1) : prefetch_lines(&v6_[spot.shard], 1);
@@ -133,8 +140,9 @@ class FlowTable {
   }
 
   static auto with_slots(auto& table, const Key& key, auto&& use) {
-    if (key.flow.is_v4()) return use(table.v4_[key.shard], PackedFlow<4>::of(key.flow));
-    return use(table.v6_[key.shard], PackedFlow<16>::of(key.flow));
+    const Spot spot = table.spot_of(key);
+    if (spot.v4) return use(table.v4_[spot.shard], PackedFlow<4>::of(key.flow));
+    return use(table.v6_[spot.shard], PackedFlow<16>::of(key.flow));
   }
 
   uint64_t seed_;

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <memory>
 
 #include "membership/ids.h"
 #include "packet/flow.h"
@@ -83,30 +84,45 @@ struct Key {
   Spot spot() const { return {position(), shard, flow.is_v4()}; }
 };
 
+// A tuple's bucket follows from its hash alone. Its shard has the same number, unless a map of the players'
+// networks chooses another. What is searched for every packet lies by bucket, and so needs no map.
+constexpr ShardId bucket_of(uint64_t hash, size_t buckets) {
+  return static_cast<ShardId>(hash >> 32 & (buckets - 1));
+}
+
+class NetworkMap;
+ShardId shard_by(const NetworkMap& map, const Flow& flow, ShardId bucket);
+
 class Hasher {
  public:
-  Hasher(uint64_t seed, uint32_t shards) : seed_(seed), shards_(shards) {}
+  Hasher(uint64_t seed, uint32_t shards, std::shared_ptr<const NetworkMap> networks = nullptr)
+      : seed_(seed), shards_(shards), networks_(std::move(networks)) {}
 
+  uint64_t hash(const Flow& flow) const {
+    return flow.is_v4() ? PackedFlow<4>::of(flow).hash(seed_) : PackedFlow<16>::of(flow).hash(seed_);
+  }
   Key key(const Flow& flow) const {
-    const uint64_t hash = hash_of(flow);
-    return {flow, shard_of(hash), hash};
+    const uint64_t bits = hash(flow);
+    return {flow, shard_of(flow, bits), bits};
   }
   // It copies no tuple, which would have to wait for the narrow stores of one that has just been decoded.
   Spot spot(const Flow& flow) const {
-    const uint64_t hash = hash_of(flow);
-    return {static_cast<uint32_t>(hash), shard_of(hash), flow.is_v4()};
+    const uint64_t bits = hash(flow);
+    return {static_cast<uint32_t>(bits), shard_of(flow, bits), flow.is_v4()};
   }
   uint64_t seed() const { return seed_; }
   uint32_t shards() const { return shards_; }
+  const NetworkMap* networks() const { return networks_.get(); }
 
  private:
-  uint64_t hash_of(const Flow& flow) const {
-    return flow.is_v4() ? PackedFlow<4>::of(flow).hash(seed_) : PackedFlow<16>::of(flow).hash(seed_);
+  ShardId shard_of(const Flow& flow, uint64_t bits) const {
+    const ShardId bucket = bucket_of(bits, shards_);
+    return networks_ ? shard_by(*networks_, flow, bucket) : bucket;
   }
-  ShardId shard_of(uint64_t hash) const { return static_cast<ShardId>((hash >> 32) & (shards_ - 1)); }
 
   uint64_t seed_;
   uint32_t shards_;
+  std::shared_ptr<const NetworkMap> networks_;
 };
 
 }  // namespace ff

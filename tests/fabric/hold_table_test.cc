@@ -50,5 +50,42 @@ TEST(HoldTableTest, ChangesAfterThePreviewAreTakenUp) {
   }
 }
 
+TEST(HoldTableTest, ListsEachShardByItsMapAndOpensWithNoOther) {
+  constexpr uint16_t kPorts = 600;
+  const Settings plain = [] {
+    Settings small = fuzzing::small_settings();
+    small.max_flows = kPorts;
+    small.shards = 16;
+    return small;
+  }();
+  const Flow mapped = flow_from(1, Protocol::kTcp, true);
+  const std::vector<MappedNetwork> networks{{Prefix::host(mapped.client.address), 1},
+                                            {Prefix::host(IpAddress::v4(1)), 2}};
+  const Service covered{
+      .addresses = {mapped.service.address}, .protocols = {Protocol::kTcp}, .ports = {{1, 65535}}};
+  Settings settings = plain;
+  settings.networks = std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, {covered}, plain.shards));
+  const Hasher hasher(settings.keys.hash_seed, settings.shards, settings.networks);
+  std::vector<fuzzing::TableMemory> memory(HoldTable::bytes_for(settings) / sizeof(fuzzing::TableMemory) + 1);
+  const MutableBytes bytes(reinterpret_cast<uint8_t*>(memory.data()), HoldTable::bytes_for(settings));
+  const auto expect_whole_lists = [&](HoldTable&& table) {
+    size_t listed = 0;
+    for (ShardId shard = 0; shard < settings.shards; ++shard)
+      table.scan(shard,
+                 [&](const Hold& hold) { listed += hasher.key(hold.flow).shard == shard ? 1 : kPorts; });
+    EXPECT_EQ(listed, kPorts);
+  };
+  HoldTable first(bytes, settings, {.owner = NodeId{4}});
+  HoldPreview preview(settings);
+  for (uint16_t port = 0; port < kPorts; ++port) {
+    first.add(hasher.key(flow_from(port, Protocol::kTcp, port % 2 == 0)), 0, Seconds{1});
+    if (port == kPorts / 2) preview = HoldTable::preview(bytes, settings);
+  }
+  expect_whole_lists(std::move(first));
+  expect_whole_lists(HoldTable(bytes, settings, {.owner = NodeId{4}}, std::move(preview)));
+  expect_whole_lists(HoldTable(bytes, settings, {.owner = NodeId{4}}));
+  EXPECT_THROW(HoldTable(bytes, plain, {.owner = NodeId{4}}), std::runtime_error);
+}
+
 }  // namespace
 }  // namespace ff

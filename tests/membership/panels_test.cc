@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "membership/network_map.h"
 #include "membership/panel_plan.h"
 
 namespace ff {
@@ -21,7 +22,8 @@ class PanelsTest : public testing::Test {
     calm_.terms = terms;
     weigh({100, 100, 100, 100, 100, 100});
     deal(first_panels(kSix, terms,
-                      reseat({}, *membership_.sites[0].forwarders, kShards, Revision::kNone).seats));
+                      reseat({}, *membership_.sites[0].forwarders, kShards, Revision::kNone).seats,
+                      calm_.networks));
     for (SiteId site = 0; site < kSix; ++site) {
       Reseat change{site, *membership_.sites[site].forwarders};
       for (int to = 0; to < kSix; ++to) change.round_trips_ms.push_back(10 * std::abs(to * to - site * site));
@@ -69,6 +71,35 @@ class PanelsTest : public testing::Test {
   PanelFacts calm_{.live = all_, .steady = all_, .settled = true, .whole = all_};
 };
 
+TEST_F(PanelsTest, AMapsShardsKeepTheirAnchorsAndTheRestMakeUpForTheWeights) {
+  std::vector<MappedNetwork> networks;
+  networks.reserve(kSix);
+  for (SiteId site = 0; site < kSix; ++site) networks.push_back({Prefix::host(IpAddress::v4(site)), site});
+  const NetworkMap map(NetworkMap::lay_out(networks, {}));
+  const auto anchors_of = [&](SiteId site) {
+    return std::ranges::count(table(), std::optional(site), &ShardPanel::anchor);
+  };
+  calm_.networks = &map;
+  calm_.deals_again = true;
+  found({.copies = 3});
+  weigh({300, 200, 125, 125, 125, 125});
+  EXPECT_TRUE(anchors_are_off(membership_, &map));
+  settle(calm_);
+  EXPECT_NEAR(anchors_of(0), 0.3 * kShards, 10);
+  weigh({100, 100, 100, 100, 100, 0});
+  settle(calm_);
+  EXPECT_FALSE(anchors_are_off(membership_, &map));
+  for (ShardId shard = 0; shard < kShards; ++shard)
+    ASSERT_TRUE(!map.owner_of(shard) || table()[shard].anchor == map.owner_of(shard));
+
+  membership_.site_record.members.remove(5);
+  settle(calm_);
+  for (const ShardId shard : map.contents().pools[5]) ASSERT_EQ(table()[shard].anchor, 4);
+  membership_.site_record.members.add(5);
+  settle(calm_);
+  EXPECT_EQ(anchors_of(5), 512);
+}
+
 TEST_F(PanelsTest, EveryForwarderOfASiteHasAboutAsManyVotes) {
   found({.copies = 3});
   settle(calm_);
@@ -90,8 +121,8 @@ TEST_F(PanelsTest, HostsKeepTheirSharesWhereverTheAnchorsAre) {
       double at_anchor = 0;
       for (uint64_t hash = 0; hash < kPicks; ++hash) {
         const std::optional<SiteId> anchor = table()[hash % kShards].anchor;
-        const NodeId host =
-            membership_.pick_host(0, hash, [&](NodeId one) { return one != NodeId{down}; }, {}, anchor);
+        const NodeId host = membership_.pick_host(
+            0, hash, [&](NodeId one) { return one != NodeId{down}; }, {}, anchor);
         const uint32_t site = static_cast<uint32_t>(host) - 1;
         ++picks.at(site);
         at_anchor += site == anchor ? 1 : 0;

@@ -19,6 +19,9 @@ namespace ff {
   X(kKernelPackets, "kernel_packets", "")                             \
   X(kAdmitted, "admitted_packets", "")                                \
   X(kOpened, "opened_connections", "")                                \
+  X(kRegionOwn, "mapped_openings", "own_site")                        \
+  X(kRegionOther, "mapped_openings", "other_site")                    \
+  X(kRegionUnknown, "mapped_openings", "unknown_network")             \
   X(kRelayed, "relayed_datagrams", "")                                \
   X(kDropStray, "dropped_packets", "stray")                           \
   X(kDropOutOfWindow, "dropped_packets", "out_of_window")             \

@@ -34,7 +34,7 @@ void PanelWatch::observe() {
     if (id != node_.self.site) time_round_trip(id);
   }
   if (std::exchange(weighed_at_, membership.revision) != membership.revision)
-    anchors_are_off_ = anchors_are_off(membership);
+    anchors_are_off_ = anchors_are_off(membership, node_.hasher.networks());
   if (!anchors_are_off_) anchors_fit_at_ = now;
 }
 
@@ -109,7 +109,8 @@ const PanelTable* PanelWatch::next_panels(SiteSet live, bool settled) {
       .deals_again = now - anchors_fit_at_ >= kLastsAfter,
       .whole = SiteSet::first(node_.settings.sites).where(is_whole),
       .terms = terms(),
-      .behind = live.where([&](SiteId site) { return peers.site(site).view.settled == Revision::kNone; })};
+      .behind = live.where([&](SiteId site) { return peers.site(site).view.settled == Revision::kNone; }),
+      .networks = node_.hasher.networks()};
   const SiteSet electors = membership.site_record.electors();
   if (planned_from_ != membership.panels || planned_for_ != electors || planned_by_ != facts) {
     planned_for_ = electors;

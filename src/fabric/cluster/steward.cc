@@ -69,9 +69,9 @@ bool Steward::succeeds_seated() const {
 bool Steward::awaits_siblings() const {
   const Seating& seating = *node_.peers.membership()->sites[node_.self.site].seating;
   return node_.now() - started_at_ < kSiblingsRegisterWithin &&
-         !std::ranges::all_of(
-             seating.forwarders,
-             [&](const ForwarderRecord& seated) { return node_.peers.find(seated.node.id)->replaced; });
+         !std::ranges::all_of(seating.forwarders, [&](const ForwarderRecord& seated) {
+           return node_.peers.find(seated.node.id)->replaced;
+         });
 }
 
 bool Steward::leads_site() const {
@@ -302,7 +302,7 @@ void Steward::ask_for(const Reseat& change) {
   const PanelTerms terms = settings.founding_panels();
   if (terms.copies < settings.sites && newest_seating(*node_.peers.membership()) == Revision::kNone) {
     const Seating first = change.applied_to({}, settings.shards, Revision::kNone);
-    return ask_for(first_panels(settings.sites, terms, first.seats), terms);
+    return ask_for(first_panels(settings.sites, terms, first.seats, node_.hasher.networks()), terms);
   }
   if (is_rival(change, asked_for_) && node_.now() - asked_at_ < kAskAgainAfter) return;
   asked_for_ = change;
@@ -324,7 +324,8 @@ bool Steward::panels_are_in_place() const {
                          .long_dark = ~live,
                          .settled = true,
                          .whole = live,
-                         .terms = terms};
+                         .terms = terms,
+                         .networks = node_.hasher.networks()};
   return (!must_choose || are_measured(membership, live & record.electors())) &&
          next_panels(membership, facts) == membership.panels->table;
 }

@@ -31,7 +31,7 @@ class ComingPackets {
   // After the last expect().
   void begin() {
     const std::span<Coming> all = std::span(coming_).first(count_);
-    for (Coming& coming : all) coming.hash = hasher_.key(coming.packet.flow).hash;
+    for (Coming& coming : all) coming.hash = hasher_.hash(coming.packet.flow);
     for (const Coming& coming : all) table_.prefetch_place(coming.hash);
     for (Coming& coming : all) coming.likely = table_.guess(coming.hash);
     for (const Coming& coming : all) {
@@ -44,7 +44,7 @@ class ComingPackets {
   const Coming& take(Bytes bytes, Direction direction) {
     if (next_ < count_ && !bytes.empty() && coming_[next_].source == bytes.data()) return advance();
     unexpected_.packet = parse_packet(bytes, direction);
-    unexpected_.hash = hasher_.key(unexpected_.packet.flow).hash;
+    unexpected_.hash = hasher_.hash(unexpected_.packet.flow);
     return unexpected_;
   }
   void take_tuple() {

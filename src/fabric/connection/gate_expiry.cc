@@ -76,7 +76,7 @@ void GateExpiry::visit_due() {
     visit(hold, now);
     visit_at_[table_.record_of(hold)] = VisitTime(now + rest_of(hold, now));
     if (!hold.ended(now) || (!hold.flow.is_tcp() && view_.has_time_to_take())) continue;
-    table_.prefetch_place(node_.hasher.key(hold.flow).hash);
+    table_.prefetch_place(node_.hasher.hash(hold.flow));
     ended_.push_back(&hold);
   }
   for (Hold* hold : ended_) {

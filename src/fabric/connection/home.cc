@@ -117,9 +117,11 @@ void Home::stamp(Peer& forwarder, Ballot ballot) {
 }
 
 // Rule 7. A moved TCP packet needs no hint if the anchor lies on its way. Nor does one whose host was chosen
-// in its client's own site, since it seldom outlives that site. A moved datagram would start a round in vain.
+// in its client's own site, since it seldom outlives that site. A moved datagram would start a round in vain,
+// unless it is mapped: few new flows then come in outside the panel, so the ingress can afford to ask first.
 SiteSet Home::sites_to_tell(ShardId shard, const Flow& flow, NodeId host) const {
-  const Peer* peer = seats_.is_partial(shard) && flow.is_tcp() ? node_.peers.find(host) : nullptr;
+  const bool may_ask = seats_.is_partial(shard) && (flow.is_tcp() || is_mapped(node_, flow));
+  const Peer* peer = may_ask ? node_.peers.find(host) : nullptr;
   if (peer == nullptr) return SiteSet::all();
   const bool needs_no_hint =
       node_.peers.membership()->panels->anchor(shard) == peer->info.site || is_placed_nearby(node_, flow);

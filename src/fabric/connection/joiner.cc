@@ -30,7 +30,7 @@ ShardId Joiner::shard_of(const Packet& piece) const {
   Flow pieces = piece.flow;
   pieces.client.port = static_cast<uint16_t>(piece.fragment_id);
   pieces.service.port = static_cast<uint16_t>(piece.fragment_id >> 16);
-  return node_.hasher.key(pieces).shard;
+  return bucket_of(node_.hasher.hash(pieces), node_.settings.shards);  // A startup forwarder has no map.
 }
 
 Joiner::Habit& Joiner::habit_of(const Packet& piece) {

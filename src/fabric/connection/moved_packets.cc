@@ -70,8 +70,8 @@ bool MovedPackets::pass_to_voter(const Peer& from, const Key& key, const msg::Mo
   const Seats& seats = home_.seats();
   if (seats.site_votes(key.shard) || from.info.site != node_.self.site) return false;
   const std::optional<SiteId> anchor = node_.peers.membership()->panels->anchor(key.shard);
-  const NodeId voter =
-      seats.nearest_voter(key.shard, is_placed_nearby(node_, key.flow) ? std::nullopt : anchor);
+  const bool is_elsewhere = is_placed_nearby(node_, key.flow) && !is_mapped(node_, key.flow);
+  const NodeId voter = seats.nearest_voter(key.shard, is_elsewhere ? std::nullopt : anchor);
   if (voter != NodeId::kNone) node_.transport.send(voter, moved);
   return voter != NodeId::kNone;
 }

@@ -34,6 +34,9 @@ class LookupLimits {
   // vain ones are charged for too, and no packet takes that way while probes are required.
   void note_waste();
   bool requires_probes() const { return node_.now() < probes_required_until_; }
+  // Likewise for mapped datagrams. Those of new flows are vain too, so only a flood passes this limit.
+  void note_vain_datagram() { vain_datagrams_.spend(node_.now(), 1); }
+  bool may_pass_datagrams() { return vain_datagrams_.open(node_.now()); }
 
   // Answers are late in bulk. A late one then shows no failure, and other ways to it would only add load.
   void note_backlog() { backlog_until_ = node_.now() + kDeadline; }
@@ -56,6 +59,7 @@ class LookupLimits {
   TokenBucket repeated_{5'000, 5'000};
   TokenBucket unvouched_{200'000, 200'000};
   TokenBucket waste_{100, 200};
+  TokenBucket vain_datagrams_{5'000, 20'000};
   TokenBucket repeated_waste_{5'000, 200'000};  // A rebuilt home has no vote for any client of a dead site.
   TokenBucket probes_{200'000, 20'000};
   Time probes_required_until_ = Time::min();

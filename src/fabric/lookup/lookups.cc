@@ -40,6 +40,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received, Datag
     open_case->unvouched.seen_twice = true;
     return pursue_unvouched(*open_case);
   }
+  if (udp && limits_.may_pass_datagrams() && passing_.pass_to_region(*open_case)) return;
   if (passing_.follow_hint(*open_case) || open_case->due != Time::max()) return;
   if (seats_.hinter(key.shard) == NodeId::kNone) return pursue_unvouched(*open_case);
   node_.counters.add(Counter::kLookupLocal);
@@ -51,7 +52,7 @@ void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time
                           const msg::Returned& returned) {
   passed_.settle(returned.id);
   if (from.info.site != node_.self.site && returned.hint.sure && returned.hint.votes.empty())
-    limits_.note_waste();
+    key.flow.is_tcp() ? limits_.note_waste() : limits_.note_vain_datagram();
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
   std::ranges::for_each(returned.hint.votes, [&](const Route& vote) { open_case->name(vote); });
@@ -272,14 +273,12 @@ Time Lookups::run_timers() {
 void Lookups::retry(Case& open_case) {
   if (node_.now() - open_case.opened_at >= kCaseLasts) return cases_.close(open_case, Counter::kDropNoRoute);
   open_case.backlog.drop_expired(node_);
+  if (open_case.is_wide()) return decider_.retry(open_case);
   // The route would be here by now, so a forwarder on the packets' way may have gone.
-  if (!open_case.is_wide() && open_case.has_route()) {
-    open_case.follows_hints = false;
-    open_case.backlog.take_all_back();
-  }
-  if (!open_case.is_wide())
-    return open_case.has_route() ? decider_.pursue(open_case) : pursue_unvouched(open_case);
-  decider_.retry(open_case);
+  open_case.backlog.take_all_back();
+  if (!open_case.has_route()) return pursue_unvouched(open_case);
+  open_case.follows_hints = false;
+  decider_.pursue(open_case);
 }
 
 // The answer would be here by then, so a forwarder on the way may have failed. The client's next try may be

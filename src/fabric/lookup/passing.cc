@@ -1,6 +1,7 @@
 #include "fabric/lookup/passing.h"
 
 #include "fabric/connection/moved_packets.h"
+#include "fabric/placement/host_choice.h"
 
 namespace ff {
 namespace {
@@ -74,6 +75,22 @@ bool Passing::follow_hint(Case& open_case) {
     node_.counters.add(Counter::kPassedToHostsSite);
   });
   return node_.peers.alive(*host);
+}
+
+// Rule 7. The local home passes them on to the anchor, and they come back if the flow is new.
+bool Passing::pass_to_region(Case& open_case) {
+  const ShardId shard = open_case.key.shard;
+  if (seats_.site_votes(shard) || !is_mapped(node_, open_case.key.flow) || !open_case.named().empty() ||
+      !seats_.alive(shard, node_.self.site))
+    return false;
+  open_case.backlog.pass_on(node_, [&](const Backlog::Kept& kept) {
+    node_.transport.send(seats_.holder(shard, node_.self.site),
+                         msg::Moved{node_.self.id, on_fabrics_clock(node_, kept.received), NodeId::kNone,
+                                    kept.bytes, kept.name});
+  });
+  if (open_case.due == Time::max())
+    cases_.schedule(open_case, node_.now() + patience_for(node_.peers.longest_round_trip()));
+  return true;
 }
 
 // With no home to say where the host is, the home in its site still lies on the packets' way.

@@ -26,6 +26,8 @@ class Passing {
   // The same if its client waits already. Returns whether it does.
   bool hold_with_earlier(const Key& key, const Packet& packet, Time received);
 
+  // For UDP. False if the local home would know of the flow.
+  bool pass_to_region(Case& open_case);
   void pass_to_every_site(Case& open_case);
   // Returns whether the packets are on their way to a live host.
   bool follow_hint(Case& open_case);

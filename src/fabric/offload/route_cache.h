@@ -24,12 +24,12 @@ struct [[gnu::packed]] CachedRoute {
 class RouteCache {
  public:
   // Every packet searches it, and a search that runs past the prefetched lines waits for memory.
-  using Table = FlowTable<CachedRoute, 65>;
+  using Table = FlowTable<CachedRoute, 65, KeptBy::kBucket>;
 
   explicit RouteCache(Node& node)
       : node_(node), table_(node.hasher), sweeper_(node.settings.shards, kLifetime / 3, kScansPerSecond) {}
 
-  void prefetch(const Key& key) const { table_.prefetch(key.spot()); }
+  void prefetch(const Key& key) const { table_.prefetch(table_.spot_of(key)); }
 
   // What find() has returned holds for as long as this stays the same.
   uint64_t changes() const { return changes_; }

@@ -1,6 +1,7 @@
 #include "fabric/placement/host_choice.h"
 
 #include "fabric/cluster/affinity.h"
+#include "membership/network_map.h"
 #include "membership/steering.h"
 
 namespace ff {
@@ -43,6 +44,17 @@ bool is_placed_nearby(const Node& node, const Flow& flow) {
          claimant_of(node, flow) == NodeId::kNone;
 }
 
+bool is_mapped(const Node& node, const Flow& flow) {
+  return node.settings.networks && node.settings.networks->site_of(flow);
+}
+
+void count_region(Node& node, const Flow& flow) {
+  if (!node.settings.networks || !node.settings.networks->covers(flow)) return;
+  const std::optional<SiteId> site = node.settings.networks->site_of(flow.client.address);
+  const Counter known = site == node.self.site ? Counter::kRegionOwn : Counter::kRegionOther;
+  node.counters.add(site ? known : Counter::kRegionUnknown);
+}
+
 NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
   const std::optional<ServiceId> service = node.services.find(key.flow);
   if (!service) return NodeId::kNone;
@@ -57,8 +69,9 @@ NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId know
   const std::optional<Key> address = address_key(node, key.flow);
   const uint64_t hash = address.value_or(key).hash;
   const Lane lane = address ? Lane{} : node.lanes.lane_of(ingress);
+  const ShardId bucket = bucket_of(key.hash, node.settings.shards);  // A mapped shard is not drawn by weight.
   const std::optional<SiteId> anchor =
-      address ? std::nullopt : node.peers.membership()->panels->anchor(key.shard);
+      address ? std::nullopt : node.peers.membership()->panels->anchor(bucket);
   const auto pick = [&](Usable usable) {
     return node.settings.services[*service].placement == Placement::kNearest
                ? pick_nearest(node, ingress, *service, hash, usable, lane)

@@ -30,6 +30,14 @@ bool FetchedRoutes::learn(const Flow& flow, Route route, uint64_t question) {
   return put(flow, lasts(given) ? given : Entry{route, node_.now(), false});
 }
 
+void FetchedRoutes::share(const msg::Page& page) {
+  for (const msg::Listed& listed : page.entries) {
+    const ShardId bucket = node_.hasher.key(listed.flow).shard;
+    if (bucket != page.shard && node_.peers.membership() != nullptr && !fetches(bucket))
+      node_.transport.send(fetcher_of(bucket), msg::Found{listed.flow, listed.route});
+  }
+}
+
 void FetchedRoutes::check(const Flow& flow, Route hint) {
   if (put(flow, {hint, node_.now(), false})) ask_host(flow, hint.host);
 }
@@ -100,7 +108,8 @@ bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
 
 Time FetchedRoutes::ask_agents() {
   if (next_sweep_.due(node_.now())) sweep_ = {};
-  const Time due = sweep_.run(node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
+  const Time due = sweep_.run(
+      node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
   if (due != Time::max() || !std::exchange(asks_again_, false)) return due;
   sweep_ = {};
   return node_.now();

@@ -16,6 +16,9 @@ class FetchedRoutes {
 
   // A host's answer to a question with a dated id. False if it is only a vote.
   bool learn(const Flow& flow, Route route, uint64_t question);
+  // A startup forwarder has no map of networks, so it asks for a route by its bucket. This passes a fetched
+  // route on to the sibling that will be asked.
+  void share(const msg::Page& page);
   // Another forwarder's word.
   void check(const Flow& flow, Route hint);
   void take_over(const FetchedRoutes& earlier);

@@ -84,6 +84,7 @@ struct StartupForwarder::Speaker {
   }
   void on(const Peer& /*from*/, const msg::Page& page) {
     for (const msg::Listed& listed : page.entries) news |= routes.learn(listed.flow, listed.route, page.id);
+    routes.share(page);
   }
   void on(const Peer& /*from*/, const msg::Found& found) { routes.check(found.flow, found.route); }
   void on(const Peer& from, const msg::Mine& mine) {

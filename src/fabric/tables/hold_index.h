@@ -31,10 +31,10 @@ class HoldIndex {
     }
     return kNone;
   }
-  // The first record of the shard that `accept`s, or kNone.
+  // The first record of the bucket that `accept`s, or kNone.
   template <typename Accept>
-  uint32_t find_in(ShardId shard, Accept&& accept) const {
-    for (const Entry& entry : parts_[shard].entries) {
+  uint32_t find_in(ShardId bucket, Accept&& accept) const {
+    for (const Entry& entry : parts_[bucket].entries) {
       if (!entry.is_free() && accept(entry.record)) return entry.record;
     }
     return kNone;
@@ -52,7 +52,7 @@ class HoldIndex {
 
     bool is_free() const { return record == kNone; }
   };
-  // One shard, since with fewer copies than sites a host has the tuples of only some. Parts grow one at a
+  // One bucket, since with fewer copies than sites a host has the tuples of only some. Parts grow one at a
   // time, so that no packet waits long for that. The entries are sorted by rank, each at or after the slot
   // that its rank suggests, and end with more than kAtOnce free ones.
   struct Part {

@@ -9,8 +9,8 @@ namespace ff {
 namespace {
 
 constexpr uint64_t kMagic = 0x31'73'64'6c'6f'68'66'66;  // "ffholds1"
-constexpr uint32_t kFormatVersion = 2;
-constexpr uint32_t kOlderFormatVersion = 1;  // Its holds name no server: see host/older_targets.h.
+constexpr uint16_t kFormatVersion = 2;
+constexpr uint16_t kOlderFormatVersion = 1;  // Its holds name no server: see host/older_targets.h.
 constexpr size_t kAlignment = 64;
 constexpr uint32_t kRecordsAtOnce = 1 << 16;  // They take a few milliseconds.
 constexpr std::chrono::years kLongestUptime{100};
@@ -86,17 +86,17 @@ std::vector<const Hold*> latest_udp_holds(std::span<const Hold> records, size_t 
 
 HoldPreview HoldTable::preview(Bytes memory, const Settings& settings) {
   HoldPreview preview(settings);
-  const Hasher hasher(settings.keys.hash_seed, settings.shards);
+  const Hasher hasher(settings.keys.hash_seed, settings.shards, settings.networks);
   const std::span<const Hold> records = records_in(memory, settings);
   preview.records.resize(records.size());
   preview.index.reserve(records.size());
   for (uint32_t record = 0; record < records.size(); ++record) {
-    auto& [id, hash] = preview.records[record];
-    id = records[record].id;
+    const HoldId id = records[record].id;
     // A record that still has this id later had the same tuple in between.
     std::atomic_thread_fence(std::memory_order_acquire);
-    hash = hasher.key(records[record].flow).hash;
-    if (id != HoldId::kNone) preview.index.add(hash, record);
+    const Key key = hasher.key(Flow(records[record].flow));
+    preview.records[record] = {id, key.shard, key.hash};
+    if (id != HoldId::kNone) preview.index.add(key.hash, record);
   }
   return preview;
 }
@@ -107,18 +107,21 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
       records_(reinterpret_cast<Hold*>(&memory[records_offset(settings.shards)]), settings.max_flows),
       marks_(reinterpret_cast<ReplayMarks::Record*>(&memory[marks_offset(settings)]),
              mark_count(memory, settings)),
-      hasher_(settings.keys.hash_seed, settings.shards),
+      hasher_(settings.keys.hash_seed, settings.shards, settings.networks),
       index_(std::move(preview.index)),
+      shards_(std::make_unique_for_overwrite<ShardId[]>(settings.max_flows)),
       sizes_by_backend_(kMaxBackendsPerHost) {
   if (marks_.size() < settings.shards) throw std::invalid_argument("too little memory for the agent's table");
   if (!owner_of(memory)) {
     header_ = fresh;
     header_.version = kFormatVersion;
     header_.shards = static_cast<uint16_t>(settings.shards);
+    header_.networks = mark_of(hasher_.networks());
     order_stores();
     header_.magic = kMagic;
   }
-  if (header_.owner != fresh.owner || header_.shards != settings.shards) {
+  if (header_.owner != fresh.owner || header_.shards != settings.shards ||
+      header_.networks != mark_of(hasher_.networks())) {
     throw std::runtime_error("the agent's table is another host's");
   }
   if (header_.records_used > settings.max_flows) {
@@ -145,8 +148,7 @@ void HoldTable::index_more() {
   found.reserve(end - first);
   for (uint32_t record = first; record < end; ++record) {
     take_up(record);
-    if (records_[record].id != HoldId::kNone)
-      found.emplace_back(hasher_.key(records_[record].flow).hash, record);
+    if (records_[record].id != HoldId::kNone) found.emplace_back(note_shard(record), record);
   }
   constexpr size_t kAhead = 8;
   for (size_t at = 0; at < found.size(); ++at) {
@@ -185,9 +187,17 @@ void HoldTable::take_up(uint32_t record) {
 void HoldTable::take_up(uint32_t record, HoldPreview::Seen seen) {
   take_up(record);
   const Hold& hold = records_[record];
+  shards_[record] = seen.shard;
   if (hold.id == seen.id) return;
   if (seen.id != HoldId::kNone) index_.erase(seen.hash, record);
-  if (hold.id != HoldId::kNone) index_.add(hasher_.key(hold.flow).hash, record);
+  if (hold.id != HoldId::kNone) index_.add(note_shard(record), record);
+}
+
+// Returns the hash.
+uint64_t HoldTable::note_shard(uint32_t record) {
+  const Key key = hasher_.key(records_[record].flow);
+  shards_[record] = key.shard;
+  return key.hash;
 }
 
 Bytes HoldTable::next_growth() const {
@@ -212,6 +222,7 @@ Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until, Serve
   order_stores();
   hold.id = HoldId{header_.last_hold_id};
   index_.add(key.hash, record);
+  shards_[record] = key.shard;
   ++sizes_by_backend_[backend];
   if (!key.flow.is_tcp()) ++udp_size_;
   ++unconfirmed_like(hold);

@@ -6,6 +6,7 @@
 #include "fabric/tables/hold.h"
 #include "fabric/tables/hold_index.h"
 #include "fabric/tables/replay_marks.h"
+#include "membership/network_map.h"
 
 namespace ff {
 
@@ -13,6 +14,7 @@ namespace ff {
 struct HoldPreview {
   struct Seen {
     HoldId id;
+    ShardId shard;
     uint64_t hash;
   };
 
@@ -30,7 +32,8 @@ class HoldTable {
   // The start of the table format. Then come each shard's minimum epoch, the holds, and the replay marks.
   struct alignas(64) Header {
     uint64_t magic;
-    uint32_t version;
+    uint16_t version;
+    uint16_t networks;  // The mark of the map by which its minimums count, or 0.
     NodeId owner;
     uint16_t shards;
     uint16_t keeps_udp_votes_s : 15;  // See kept_votes.h. It is 0 in the tables of earlier releases.
@@ -78,7 +81,7 @@ class HoldTable {
   Revision& minimum(ShardId shard) { return minimums_[shard]; }
   size_t size() const { return index_.size(); }
   bool has_any(ShardId shard) const {
-    return index_.find_in(shard, [](uint32_t) { return true; }) != HoldIndex::kNone;
+    return any_in(shard, [](uint32_t) { return true; });
   }
   std::span<const size_t> sizes_by_backend() const { return sizes_by_backend_; }
   size_t udp_size() const { return udp_size_; }
@@ -106,11 +109,11 @@ class HoldTable {
 
   template <typename Visit>
   void scan(ShardId shard, Visit&& visit) {
-    index_.find_in(shard, [&](uint32_t record) {
+    any_in(shard, [&](uint32_t record) {
       prefetch_object(records_[record]);
       return false;
     });
-    index_.find_in(shard, [&](uint32_t record) {
+    any_in(shard, [&](uint32_t record) {
       visit(records_[record]);
       return false;
     });
@@ -118,6 +121,16 @@ class HoldTable {
 
  private:
   Hold* at(uint32_t record) const { return record != HoldIndex::kNone ? &records_[record] : nullptr; }
+  template <typename Accept>
+  bool any_in(ShardId shard, Accept&& accept) const {
+    const auto has_one = [&](ShardId bucket) {
+      const auto is_one = [&](uint32_t record) { return shards_[record] == shard && accept(record); };
+      return index_.find_in(bucket, is_one) != HoldIndex::kNone;
+    };
+    const NetworkMap* map = hasher_.networks();
+    return map != nullptr ? std::ranges::any_of(map->buckets_of(shard), has_one) : has_one(shard);
+  }
+  uint64_t note_shard(uint32_t record);
 
   size_t& unconfirmed_like(const Hold& hold) { return unconfirmed_[hold.flow.is_tcp() ? 0 : 1]; }
   bool is_wiped_out(uint32_t record) const;
@@ -130,6 +143,7 @@ class HoldTable {
   std::span<ReplayMarks::Record> marks_;
   Hasher hasher_;
   HoldIndex index_;
+  std::unique_ptr<ShardId[]> shards_;  // By record.
   std::vector<size_t> sizes_by_backend_;
   std::array<size_t, 2> unconfirmed_{};  // Of each protocol.
   size_t udp_size_ = 0;
