@@ -16,6 +16,7 @@ void add_top_command(CLI::App& app);
 void add_why_command(CLI::App& app);
 void add_backend_commands(CLI::App& app);
 void add_block_commands(CLI::App& app);
+void add_network_commands(CLI::App& app);
 void add_claim_commands(CLI::App& app);
 void add_site_commands(CLI::App& app);  // After add_node_commands: it extends `forwarder`.
 void add_site_changes(CLI::App& app);   // After that: it extends `site`.

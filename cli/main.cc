@@ -18,6 +18,7 @@ void add_commands(CLI::App& app) {
   add_why_command(app);
   add_backend_commands(app);
   add_block_commands(app);
+  add_network_commands(app);
   add_claim_commands(app);
   add_site_commands(app);
   add_site_changes(app);

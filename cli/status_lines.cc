@@ -24,6 +24,15 @@ void print_crowded_tables(const json& tables) {
     fmt::print("--json lists {} more such tables.\n", tables.size() - kMostShown);
 }
 
+void print_regions(const json& openings) {
+  if (openings.is_null() || openings["in_region"].is_null()) return;
+  fmt::print(
+      "Openings that stay in their region: {:.1f}% ({} did, {} are mapped to another site, and {} are from "
+      "unknown networks).\n",
+      100 * openings["in_region"].get<double>(), cell_text(openings["own_site"]),
+      cell_text(openings["other_site"]), cell_text(openings["unknown_network"]));
+}
+
 }  // namespace
 
 void print_status_lines(const json& report) {
@@ -34,6 +43,7 @@ void print_status_lines(const json& report) {
     fmt::print("Hosts that take new connections: {} of {}.\n", cell_text(report["hosts_accepting"]),
                cell_text(report["hosts"]));
   }
+  print_regions(report["mapped_openings"]);
   for (const auto& [from, to] : report["broken_paths"].items()) {
     fmt::print("Broken path: from forwarder {} to {}.\n", from,
                fmt::join(to.get<std::vector<std::string>>(), ", "));

@@ -2,6 +2,7 @@
 
 #include "lab/fleet/machine.h"
 #include "lab/scenario/timeline.h"
+#include "lab/traffic/networks.h"
 
 namespace ff::lab {
 namespace {
@@ -75,6 +76,7 @@ FleetOptions fleet_options(const Stage& stage, Traffic& traffic, std::function<v
       .surroundings = {{std::string(kServiceV4), std::string(kServiceV6)},
                        traffic.gateways(),
                        {traffic.router()}},
+      .networks = networks_of(stage.scenario),
       .relay = {.threads = options.relay_threads > 0
                                ? options.relay_threads
                                : relay_threads_for(stage.scenario, own_share(stage, Role::kForwarder)),

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "control/config/key_file.h"
+#include "control/registry/network_record.h"
 #include "io/clock.h"
 #include "lab/fleet/text_file.h"
 
@@ -140,7 +141,8 @@ void Fleet::launch(Role role, const std::function<void()>& idle) {
   std::deque<size_t> starting;
   const auto await_all_but = [&](size_t left) {
     for (; starting.size() > left; starting.pop_front()) {
-      await("a node did not register", [&] { return unregistered(starting.front()); }, idle);
+      await(
+          "a node did not register", [&] { return unregistered(starting.front()); }, idle);
     }
   };
   for (const size_t node : order) {
@@ -165,11 +167,21 @@ void Fleet::start(const std::function<void()>& idle) {
       "etcd did not start",
       [&] { return etcd_.try_to_start(first_leader_) ? "" : "its members have no leader"; }, idle);
   options_.meet();
+  if (!options_.networks.empty()) {
+    const std::string map =
+        StoredMap::encode(NetworkMap::lay_out(options_.networks, operator_config_.settings.services));
+    Config founder = operator_config_;
+    founder.sites.resize(topology_.founders());
+    if (options_.machine == 0) found_with_map(founder, *StoredMap::of(map), kPatience);
+    options_.meet();
+  }
   launch(Role::kForwarder, idle);
-  await("the forwarders were not seated", [&] { return unready_node(false); }, idle);
+  await(
+      "the forwarders were not seated", [&] { return unready_node(false); }, idle);
   options_.meet();
   launch(Role::kAgent, idle);
-  await("the fabric did not get ready", [&] { return unready_node(true); }, idle);
+  await(
+      "the fabric did not get ready", [&] { return unready_node(true); }, idle);
   copy_old_disks();
 }
 

@@ -12,6 +12,7 @@
 #include "lab/fleet/wall_clock.h"
 #include "lab/net/relay.h"
 #include "lab/net/trunk.h"
+#include "membership/network_map.h"
 
 namespace ff::lab {
 
@@ -25,6 +26,7 @@ struct FleetOptions {
   int nicer_by = 0;                         // For every process.
   const SlowMotion* slow_motion = nullptr;  // None in real time.
   Surroundings surroundings;
+  std::vector<MappedNetwork> networks;  // Unless empty, the fabric is founded with this map.
   RelayOptions relay;
   // Completes a node's file and command, just before its first start.
   std::function<void(const NodePlace&, toml::table&, Command&)> adapt;

@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "lab/fleet/http.h"
 #include "lab/scenario/event_reader.h"
+#include "lab/traffic/networks.h"
 #include "lab/traffic/traffic.h"
 
 namespace ff::lab {
@@ -77,6 +78,9 @@ FleetOptions Lab::fleet_options() {
                        .relay = {.seed = scenario_.seed, .on_loss = [](Bytes, SiteId) {}},
                        .adapt = std::bind_front(&Lab::adapt, this),
                        .on_host = std::bind_front(&Lab::set_host, this)};
+  if (const std::vector<MappedNetwork> listed = networks_of(scenario_); !listed.empty())
+    options.networks = {{Prefix::everything(true), listed[0].site},
+                        {Prefix::everything(false), listed[0].site}};
   internet_.with_router([&](const SimulatedRouter& router) {
     options.surroundings.gateways = {router.gateway().local()};
     options.surroundings.routers = {router.announcements().local()};

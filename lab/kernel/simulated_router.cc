@@ -15,15 +15,18 @@ constexpr int kMostFloodPacketsAtOnce = 256;
 }  // namespace
 
 SimulatedRouter::SimulatedRouter(const Scenario& scenario)
-    : routes_(scenario.topology, scenario.seed),
+    : has_map_(scenario.topology.network_map),
+      routes_(scenario.topology, scenario.seed),
       gateway_({kRouterAddress, 0}),
       announcements_({kRouterAddress, 0}),
       writer_(gateway_, scenario.topology.bundle ? kBundleBytes : 0),
       dice_(scenario.seed) {}
 
 void SimulatedRouter::send(uint64_t flow_hash, Bytes packet, Time now) {
-  if (const std::optional<RouteChoice> choice =
-          routes_.choose(static_cast<uint32_t>(flow_hash), flow_hash, now)) {
+  // The players share one machine, so with a map they all stand for its first network.
+  const auto drawn = static_cast<uint32_t>(flow_hash);
+  const uint32_t address = has_map_ ? kFirstPlayer | drawn >> kMappedBits : drawn;
+  if (const std::optional<RouteChoice> choice = routes_.choose(address, flow_hash, now)) {
     writer_.send(routes_.forwarder(choice->forwarder).players, 0, packet);
   }
 }

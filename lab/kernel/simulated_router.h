@@ -41,6 +41,7 @@ class SimulatedRouter {
 
   void pour(Flood& flood, Time now);
 
+  const bool has_map_;
   Routes routes_;
   UdpSocket gateway_;
   UdpSocket announcements_;

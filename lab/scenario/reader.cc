@@ -124,6 +124,10 @@ Topology read_topology(const TomlValue& table) {
   t.copies =
       static_cast<int>(table["copies"].integer(std::min<int64_t>(kFewestCopies, t.sites), kMaxSites, 0));
   t.central_panels = table["panels"].choice({"anchored", "central"}, 0) == 1;
+  t.network_map = table["network_map"].flag(false);
+  t.mapped_wrongly = table["mapped_wrongly"].number(0, 1, 0);
+  if (t.mapped_wrongly > 0 && (!t.network_map || t.founders() < 2))
+    table["mapped_wrongly"].fail("it needs network_map = true, and two sites");
   t.address_affinity = table["affinity"].choice({"flow", "address"}, 0) == 1;
   t.udp_timeout_ms = static_cast<int>(table["udp_timeout_ms"].integer(1000, 140000, 0));
   t.udp_goodbye = table["udp_goodbye"].text("");

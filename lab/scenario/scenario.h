@@ -42,6 +42,8 @@ struct Topology {
   bool address_affinity = false;
   int copies = 0;  // 0: the product's default.
   bool central_panels = false;
+  bool network_map = false;
+  double mapped_wrongly = 0;
 
   int founders() const { return sites - spare_sites; }
 };

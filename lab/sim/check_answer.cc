@@ -36,7 +36,9 @@ Time owed_beside(const Division& division, const World& world, const Connection&
     if (arrival.at < answered) tries.push_back({arrival.at, arrival.site});
   }
   const Plan& plan = world.plan;
-  const ShardId shard = Hasher(plan.settings.keys.hash_seed, plan.settings.shards).key(connection.flow).shard;
+  const ShardId shard = Hasher(plan.settings.keys.hash_seed, plan.settings.shards, plan.settings.networks)
+                            .key(connection.flow)
+                            .shard;
   const size_t counts = try_that_counts(tries, division, connection.previous != nullptr,
                                         world.etcd.voters_at(division.from, shard));
   if (counts == 0) return connection.first_sent;

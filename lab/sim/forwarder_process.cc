@@ -41,8 +41,10 @@ void ForwarderProcess::take_care() {
     ForwarderPorts& ports = *this;
     const Duration wall_clock_error = wall_clock_error_.value_or(
         world_.random(Chance::kProcesses).chance(world_.plan.clock_error_ppm > 0 ? 0.2 : 0) ? 1h : 0h);
+    Settings settings = new_settings();
+    settings.networks = nullptr;  // The map comes with the registration, or with the saved membership.
     startup_ = std::make_unique<StartupForwarder>(
-        new_settings(), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
+        std::move(settings), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
     has_early_membership_ = false;
     may_resume_ = !world_.etcd.seems_to_work(node_.site);  // Or its registration may yet be written.
   }

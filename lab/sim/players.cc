@@ -74,9 +74,15 @@ void Players::send_forged(SiteId site, uint8_t flags) {
 
 Players::Player Players::new_player() {
   Random& random = world_.random(Chance::kPlayers);
-  return {.flow = new_flow(random_address(random)),
-          .site = static_cast<SiteId>(random.below(world_.plan.sites.size())),
-          .access_delay = random.between(2ms, 25ms)};
+  Player player{.flow = new_flow(random_address(random)),
+                .site = static_cast<SiteId>(random.below(world_.plan.sites.size())),
+                .access_delay = random.between(2ms, 25ms)};
+  if (!world_.plan.settings.networks) return player;
+  IpAddress& address = player.flow.client.address;
+  const uint8_t low = address.bytes.back();
+  address = network_of(player.site, low % kNetworksOfASite, address.is_v4()).address;
+  address.bytes.back() = low;
+  return player;
 }
 
 Flow Players::new_flow(const IpAddress& client) {

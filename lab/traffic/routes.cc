@@ -163,6 +163,7 @@ bool Routes::sees_all_stopped(uint32_t address, Time now) const {
 
 // Among all players, from 0 to 1. The sites' shares lie side by side on this line.
 double Routes::place_of(uint32_t address) const {
+  if (topology_->network_map) return share_of(hash_of(seed_, address >> (32 - kMappedBits)));
   const double drawn = share_of(hash_of(seed_, address >> kPrefixShift));
   if (bands_.count == 1 || bands_.layout == MachineLayout::kColumns) return drawn;
   return (address % bands_.count + drawn) / bands_.count;

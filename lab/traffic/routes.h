@@ -13,6 +13,9 @@
 
 namespace ff::lab {
 
+// With `network_map`, the players of a network of this length come in at one site.
+inline constexpr uint8_t kMappedBits = 16;
+
 struct RouteChoice {
   uint8_t site = 0;
   uint32_t forwarder = 0;  // Its index in Routes.

@@ -332,8 +332,11 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() {
   const Registry::View view = parts_->registry.view();
   if (!view.refusal.empty()) throw Refused(view.refusal);
   if (!view.membership && (!parts_->kept || config().role == Role::kForwarder)) return std::nullopt;
+  if (!view.networks && view.disowned) throw Disowned();
+  if (!view.networks) return std::nullopt;
   parts_->take_services(view.services);
-  Joined joined{config().node, view.membership};
+  Joined joined{config().node, view.membership, config().settings};
+  if (const auto& stored = *view.networks) joined.settings.networks = {stored, &stored->map};
   joined.self.id = view.id;
   if (config().role == Role::kForwarder &&
       std::ranges::count(*view.membership->sites[joined.self.site].forwarders, joined.self,

@@ -24,6 +24,7 @@ class ControlPlane {
     NodeInfo self;
     // It holds the registration. For an agent with a kept table it is null until etcd answers.
     std::shared_ptr<const Membership> membership;
+    Settings settings;  // With the fabric's map of networks.
   };
 
   // What the process did under its earlier ids, which the admin port goes on showing.

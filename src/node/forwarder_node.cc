@@ -31,7 +31,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
         announcer_(announcer),
         ledger_(ledger),
         id_(joined.self.id),
-        forwarder_(control.config().settings, joined.self, joined.membership, *this, clock_now(), origin) {
+        forwarder_(joined.settings, joined.self, joined.membership, *this, clock_now(), origin) {
     if (control.config().routing.kind == RoutingKind::kBird) exports_.emplace(control.config());
   }
 

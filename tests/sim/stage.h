@@ -17,6 +17,7 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   Plan plan = draw_plan(random, Kind::kStall);
   plan.settings.sites = forwarders.size();
   plan.settings.shards = 8;
+  plan.settings.networks = nullptr;
   plan.settings.panels = {.copies = kMaxSites};
   Service& service = plan.settings.services.front();
   service = {service.name, service.addresses, service.protocols, service.ports};

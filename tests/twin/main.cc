@@ -10,6 +10,7 @@
 #include "lab/fleet/workspace.h"
 #include "lab/scenario/reader.h"
 #include "lab/scenario/timeline.h"
+#include "lab/traffic/networks.h"
 #include "tests/twin/links.h"
 #include "tests/twin/machines.h"
 
@@ -57,6 +58,10 @@ sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
                  .spare_sites = static_cast<size_t>(topology.spare_sites),
                  .routes_outlast_pauses = true};  // The drill's router takes them away itself.
   plan.host_settings.emplace(settings_of(Role::kAgent)).max_flows = most_holds(scenario, layout);
+  if (topology.network_map) {
+    plan.host_settings->networks = plan.settings.networks =
+        std::make_shared<NetworkMap>(NetworkMap::lay_out(networks_of(scenario), plan.settings.services));
+  }
   plan.sites.assign(topology.sites,
                     {.forwarders = 0, .hosts = 0, .delay_to = std::vector(topology.sites, kWithinASite)});
   return plan;

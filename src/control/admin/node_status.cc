@@ -27,6 +27,7 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
   json keys = json::array();
   for (const ClusterKey& key : config.settings.keys.cluster) keys.push_back(fingerprint(key));
   const bool agent = config.role == Role::kAgent;
+  const auto networks = control.registry.networks.value_or(nullptr);
   return {{"role", agent ? "agent" : "forwarder"},
           {"name", fmt::format("{}/{}", config.sites[self.site],
                                agent ? config.agent.name : fmt::to_string(config.forwarder_number))},
@@ -46,6 +47,7 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
           {"service_difference", control.registry.service_difference},
           {"services_version", config.settings.service_change.version},
           {"services_proposed", !config.settings.service_change.proposed.empty()},
+          {"networks", networks ? fmt::format("{:016x}", networks->name.digest) : ""},
           {"keys", keys},
           {"max_flows", config.settings.max_flows},
           {"counters", counters_json(counters)}};

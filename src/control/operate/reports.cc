@@ -129,6 +129,28 @@ json forwarders_without_etcd(const Survey& survey) {
   return names;
 }
 
+// Since each forwarder started. Null if the fabric has no map.
+json mapped_openings(const Survey& survey) {
+  if (survey.view.is_null() || survey.view.value("networks", "").empty()) return nullptr;
+  std::map<std::string, uint64_t> counts{{"own_site", 0}, {"other_site", 0}, {"unknown_network", 0}};
+  uint64_t all = 0;
+  for (const SurveyedSite& site : survey.sites) {
+    for (const SurveyedForwarder& forwarder : site.forwarders) {
+      if (forwarder.status.is_null()) continue;
+      for (auto& [cause, count] : counts) {
+        const auto more =
+            forwarder.status.value(json::json_pointer("/counters/mapped_openings/" + cause), uint64_t{0});
+        count += more;
+        all += more;
+      }
+    }
+  }
+  json openings = counts;
+  openings["in_region"] =
+      all > 0 ? json(static_cast<double>(counts["own_site"]) / static_cast<double>(all)) : json();
+  return openings;
+}
+
 }  // namespace
 
 json fabric_report(const Survey& survey) {
@@ -158,6 +180,7 @@ json fabric_report(const Survey& survey) {
           {"has_quorum", if_seen(has_quorum(survey))},
           {"copies", field(survey.view, "copies")},
           {"panels", field(survey.view, "panels")},
+          {"mapped_openings", mapped_openings(survey)},
           {"hosts", field(survey.view, "hosts")},
           {"hosts_accepting", field(survey.view, "hosts_accepting")},
           {"broken_paths", broken_paths(survey)},

@@ -48,7 +48,10 @@ std::optional<SavedCopy> SavedCopy::load(const Config& config) {
     require_same_terms(config, fabric);
     Mirror mirror(config, read);
     std::shared_ptr<const Membership> membership = mirror.snapshot();
-    return SavedCopy{std::move(report), std::move(fabric), std::move(mirror), std::move(membership)};
+    const auto networks = fabric.networks ? StoredMap::kept(config, *fabric.networks) : nullptr;
+    if (fabric.networks && !networks) throw Refused("the map of networks is not beside it");
+    return SavedCopy{std::move(report), std::move(fabric), std::move(mirror), std::move(membership),
+                     networks};
   } catch (const std::exception& error) {
     spdlog::warn("this forwarder cannot resume from {}: {}", path_of_copy(config).string(), error.what());
     return std::nullopt;

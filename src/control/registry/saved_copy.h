@@ -4,6 +4,7 @@
 
 #include "control/registry/etcd_copy.h"
 #include "control/registry/mirror.h"
+#include "control/registry/network_record.h"
 
 namespace ff {
 
@@ -19,6 +20,7 @@ struct SavedCopy {
   FabricRecord fabric;
   Mirror mirror;
   std::shared_ptr<const Membership> membership;
+  std::shared_ptr<const StoredMap> networks;
 };
 
 }  // namespace ff
