@@ -81,6 +81,7 @@ FleetOptions fleet_options(const Stage& stage, Traffic& traffic, std::function<v
                                ? options.relay_threads
                                : relay_threads_for(stage.scenario, own_share(stage, Role::kForwarder)),
                 .seed = stage.scenario.seed + stage.machine,
+                .jumbo_bytes = stage.hosts == nullptr ? size_t{kJumboDatagramBytes} : 0,
                 .on_loss = [&traffic](Bytes datagram, SiteId to) { traffic.note_lost(datagram, to); }},
       .adapt =
           [&traffic, hosts = stage.hosts](const NodePlace& node, toml::table& file, Command&) {

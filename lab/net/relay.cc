@@ -82,7 +82,7 @@ class Relay::Lane {
       : network_(network),
         on_loss_(options.on_loss),
         random_(seed),
-        out_({routes.front().listen.address, 0}) {
+        out_({routes.front().listen.address, 0}, {.jumbo_bytes = options.jumbo_bytes}) {
     // Each message of a batch has a buffer of its own, which many sockets cannot afford.
     const UdpOptions udp{.batch = std::clamp<size_t>(1024 / routes.size(), 8, 64)};
     for (const RelayRoute& route : routes) {

@@ -39,6 +39,7 @@ struct RelayFigures {
 struct RelayOptions {
   size_t threads = 1;
   uint64_t seed = 0;
+  size_t jumbo_bytes = 0;                         // See UdpOptions.
   std::function<void(Bytes, SiteId to)> on_loss;  // Called from the relay's threads, for losses by chance.
 };
 

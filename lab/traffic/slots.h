@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <memory>
 #include <span>
+#include <thread>
 #include <vector>
 
 namespace ff::lab {
@@ -39,10 +40,12 @@ class Slots {
   // Takes the pages for so many slots now. In a virtual machine, the first touch of a huge page can stall a
   // worker for 5 ms, which would be charged to the fabric.
   void reserve(size_t count) {
+    std::vector<std::jthread> takers;
     for (size_t first = 0; first < count; first += kChunk) {
-      Chunk& chunk = add_chunk();
-      madvise(chunk.data(), std::min<size_t>(count - first, kChunk) * sizeof(T), MADV_POPULATE_WRITE);
+      const size_t bytes = std::min<size_t>(count - first, kChunk) * sizeof(T);
+      takers.emplace_back(madvise, add_chunk().data(), bytes, MADV_POPULATE_WRITE);
     }
+    takers.clear();
     give_back(take(0), 0);  // An index may guess slot 0 before any is in use.
   }
 

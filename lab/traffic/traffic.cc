@@ -16,6 +16,8 @@ constexpr double kUnsmoothCost = 2;  // Of UDP and of a game's own transport, wh
 constexpr double kFloodCost = 4;
 constexpr double kConnectionsForEachWorker = 4e6;
 constexpr double kHandshakePackets = 12;  // Seven packets, and the tables' work.
+// A packet waits for the beat at each end of its player's link, and that wait is charged to the fabric.
+constexpr Duration kLongestBeat = 3ms;
 
 // Packets a second, both ways, that each of the two kinds of worker has to handle.
 double estimate_load(const Scenario& scenario) {
@@ -111,12 +113,16 @@ struct Traffic::Engine {
         mailboxes(plan.client_workers),
         listener(share.router, bulletin) {
     const size_t bundle_bytes = scenario.topology.bundle ? options.bundle_bytes : 0;
-    const auto commons = [&](const Endpoint& bind) {
-      return Commons{plan, bulletin, mailboxes, bind, bundle_bytes, share.gateways, options.bundle_bytes};
+    const auto commons = [&](const Endpoint& bind, Duration beat = kTick) {
+      return Commons{plan, bulletin, mailboxes, bind, bundle_bytes, share.gateways, options.bundle_bytes,
+                     beat};
     };
+    // Forwarders that rest for long gain nothing from many small datagrams.
+    const Duration clients_beat =
+        options.share ? kTick : std::clamp(from_ms(scenario.topology.batch_ms), kTick, kLongestBeat);
     for (int i = 0; i < plan.client_workers; ++i) {
       if (share.gateways[i].address != address) continue;
-      share.gateways[i] = clients.emplace_back(commons(share.gateways[i]), i).address();
+      share.gateways[i] = clients.emplace_back(commons(share.gateways[i], clients_beat), i).address();
       for (size_t group = 0; group < plan.groups.size(); ++group) standing += plan.standing_of(group, i);
     }
     int workers = choose_workers(scenario, options.server_workers, share.game_servers);

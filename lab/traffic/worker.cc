@@ -15,7 +15,8 @@ constexpr Duration kLeastReadBudget = 2ms;
 
 Worker::Worker(const Commons& commons)
     : commons_(commons),
-      socket_(commons.bind, {.buffer_bytes = kSocketBytes}),
+      socket_(commons.bind, {.buffer_bytes = kSocketBytes,
+                             .jumbo_bytes = commons.plan.is_spread ? 0 : commons.bundle_bytes}),
       address_(socket_.local()),
       frames_(socket_, commons.bundle_bytes),
       world_(commons.bulletin.read()),
@@ -111,7 +112,7 @@ void Worker::run() {
       figures().lab_lateness.add(done - caught_up, world_->is_timed(done) ? ticks : 0);
     if (!is_drained) continue;
     caught_up = now;
-    const Time next_beat{(now.time_since_epoch() / kTick + 1) * kTick};
+    const Time next_beat{(now.time_since_epoch() / commons_.beat + 1) * commons_.beat};
     if (done >= next_beat) continue;
     if (!commons_.plan.is_spread)
       std::this_thread::sleep_for(std::min(pacer.next_pass(now), next_beat) - done);

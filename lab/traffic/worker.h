@@ -67,6 +67,7 @@ struct Commons {
   size_t bundle_bytes = 0;
   const std::vector<Endpoint>& gateways;
   size_t datagram_bytes = 0;  // Between the machines.
+  Duration beat = kTick;      // How often it wakes for its timers.
 };
 
 class Worker : protected Outlet {
