@@ -97,6 +97,9 @@ set_tests_properties(drill.command PROPERTIES LABELS drill PROCESSORS ${drill_co
 add_test(NAME bench.engine COMMAND flowfabric-bench engine --millions 1 --packets 100000)
 add_test(NAME bench.capacity COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_capacity.py)
 add_test(NAME bench.cost COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_cost.py)
+add_test(NAME bench.phases COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_phases.py)
+set_tests_properties(bench.phases PROPERTIES LABELS drill PROCESSORS ${drill_cores} TIMEOUT 900
+                     ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
 add_test(NAME scripts.known_issues COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_known_issues_check.py)
 add_test(NAME drill.slow_motion COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/drill/test_slow_motion.py)
 set_tests_properties(drill.slow_motion PROPERTIES LABELS drill PROCESSORS 4 TIMEOUT 900 COST 100

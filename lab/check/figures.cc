@@ -20,11 +20,9 @@ void add_each(std::vector<uint64_t>& sums, const std::vector<uint64_t>& more) {
 }
 
 Json spread(const Histogram& histogram) {
-  return {{"p50", to_ms(histogram.quantile(0.5))},
-          {"p99", to_ms(histogram.quantile(0.99))},
-          {"p999", to_ms(histogram.quantile(0.999))},
-          {"max", to_ms(histogram.max())},
-          {"count", histogram.count()}};
+  return {{"p50", to_ms(histogram.quantile(0.5))},  {"p90", to_ms(histogram.quantile(0.9))},
+          {"p99", to_ms(histogram.quantile(0.99))}, {"p999", to_ms(histogram.quantile(0.999))},
+          {"max", to_ms(histogram.max())},          {"count", histogram.count()}};
 }
 
 Json connections(const Figures& figures) {
