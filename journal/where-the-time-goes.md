@@ -1,0 +1,79 @@
+# Where the time of Kestrel's whole load goes
+
+**Every figure here is from slow motion,** on one virtual machine of 32 EPYC cores that also ran compilers and other tests. Times are by the drill's clock unless they
+are called real, and a *core* is one CPU second in one of its seconds. No cluster was used, so each "machine" is a process that may use one core.
+
+    bench/phases.py run scenarios/whole/kestrel-whole.toml --slow auto --opening-per-s 2000000
+
+The script samples every node's status and `/proc` twice a second, and ten times a second after the loss. So a node's own time in a phase is known to 0.25 s, or to 0.05 s.
+It works from outside, which lets it measure an older build too. Sampling inside the drill would have needed a change for each new figure.
+
+## The first table: before the work on speed
+
+Commit 6ed565cc, seed 1, with 300 forwarders and 240 hosts. It carried 30.1 million connections, 1.5 million new a second and 38.7 Gbit/s. **The run was valid, and did not hold.**
+Nobody was misrouted, wrongly reset, or refused in a calm. But 4,314 were late, 217 of them only with a FIN, three resets were late, and 578,106 were refused in the loss.
+
+### Time and cores, beside the limit
+
+| | Measured | Limit | How the limit is counted |
+|---|--:|--:|---|
+| Forwarders in a calm, cores | 171 | 15 | 38.9 million packets at 0.08 µs, 1.5 million connections at 2.5 µs, 0.01 µs for each idle one, and 333 passes a second at 75 µs on each |
+| Agents in a calm | 83 | 12 | 38.9 million packets with their ACKs at 0.17 µs, 0.8 µs for each connection, and 333 passes at 50 µs |
+| Forwarders in the two seconds after the loss | 235 | 16 | The calm's limit on 250 forwarders, and 4.2 million moved at 0.35 µs and 5.0 million lost at 0.8 µs |
+| The lab in a calm | 150 | 12 | 0.25 µs for a packet with its ACK, and 1.7 µs for a connection |
+| Real seconds for the 14 of the timed part | 317 | 17 | Those 39 cores on 32. The other work took three tenths of the machine. |
+| Real seconds in all | 801 | About 40 | The same, with 15 s of opening and 5 s of final exchange |
+
+The limits of single units are computed, from the cache lines, copies and authentication that each cannot do without. They leave out the kernel's
+5 µs for each datagram, as if every datagram were full. The product is at nine times its limit.
+
+### Phases
+
+Seconds from the phase's beginning. The last four rows count from the loss of power.
+
+| Phase | Of | Half | 90% | Last | Limit | Why the last were last |
+|---|---|--:|--:|--:|--:|---|
+| Start | Forwarders | 4.2 | 5.3 | 5.8 | About 1 | They waited: the lab starts a quarter at a time, and each needs several round trips to etcd. Over a third of the last tenth were in the site farthest from the others. |
+| Start | Agents | 9.2 | 10.9 | 11.2 | About 2 | They waited for all forwarders to be seated, and then as above. |
+| Opening | Connections | 7.8 | 13.8 | 15.4 | 15.3 | The lab offers 2 million a second. The fabric kept up, and refused none. |
+| Finding the site suspect | Forwarders | 0.24 | 0.33 | 0.36 | 0.23 to 0.31 | Distance. Of the last 25, 23 were in the site that is 227 ms away, and they were no busier. The limit is 200 ms of silence and the way. |
+| Finding it dead | Forwarders | 1.31 | 1.40 | 1.44 | 1.2 to 1.3 | Waiting: the rule is 1,150 ms of silence, and the others' word. Of the last 25, 22 were in the site farthest from the others. |
+| Moving | Each moved connection's worst added delay | 0.06 | under 0.81 | 2.00 | Under 1 | TCP's back-off. The four that were listed lost a first try to the routers, and their next ones met full forwarders or came too late. |
+| Resetting | Connections | 1.38 | under 1.53 | 2.06 | 1.2 to 1.35 | More work than cores. Two of the three late ones had their handshake on its way at the loss. |
+| Newcomers again | Refusals | 1.18 | 1.76 | 2.38 | 0.3 | More work than cores: 568,000 were refused as `busy`. Openings fell to 0.3 million a second, and were back after 1.6 s. The limit is the time to avoid the dark hosts. |
+
+| Single requests, ms | Typical | Slowest 1% | Worst | Limit of the typical one |
+|---|--:|--:|--:|---|
+| Connecting | 287 | 692 | 1,936 | 180, the round trip of the links to the server. The rest is the quorum and the rests. |
+| A moved packet's delay in the fabric | 30 | 80 | 956 | Under 1, or 6 with rests of 3 ms at four nodes |
+| A bystander's worst added delay | 8.8 | 17.8 | 2,471 | 3, as half a rest at two nodes |
+| A reset | 1,384 | 1,532 | 2,059 | 1,250 |
+
+### What the machines did
+
+Percent of a node's core, as the mean over the nodes. *Sending* is all time in the kernel, nearly all of it for datagrams.
+
+| Period | Forwarders: computing | Sending | Waiting | The busiest | Agents: computing | Sending | Waiting | The busiest |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Start | 3 | 2 | 95 | 14 | 1 | 1 | 99 | 2 |
+| Opening | 32 | 24 | 43 | 62 | 14 | 12 | 75 | 26 |
+| Calm | 32 | 25 | 43 | 64 | 20 | 15 | 66 | 36 |
+| First second of the loss | 60 | 31 | 9 | 94 | 25 | 16 | 59 | 45 |
+| Second second | 63 | 34 | 3 | 100 | 23 | 15 | 62 | 42 |
+| The four after | 47 | 27 | 26 | 82 | 23 | 15 | 62 | 39 |
+
+**Disk takes none.** Tables and ledgers are in shared memory, and a node wrote under 5 KB a second, to its log. In the start the nodes wait for etcd and for each other.
+Later they wait only in the rest between two passes, for the next packets. Slow motion hides any wait for a core.
+
+### What it says
+
+**The machines were busy, and there is no tail.** From 0.4 s to 1.6 s after the loss, the mean forwarder used a whole core. In the second second the least busy one used 0.93.
+So spreading the work cannot help, and each must be given less. No function has over 3.1% of a forwarder.
+
+1. The kernel has 44% of a calm forwarder, for datagrams that mostly stay within its site.
+2. The loss's first second has 9.0 million local lookups, 3.9 million questions to witnesses and 3.3 million probes.
+3. The datagrams that forwarders pass on for others go from 2.9 to 6.3 million a second, and stay there.
+4. One function that loads an agent's holds has 13% of the agent.
+
+CPU time reads too high, by the cold caches of 540 processes on 32 cores. In this run other tests' tracepoints also ran for each datagram, at about a tenth of the kernel's time.
+The sampling and the control threads together took 1 to 2% of each node's core.
