@@ -62,7 +62,7 @@ def load_of(scenario: Path) -> Any:
     traffic = [{key: value for key, value in group.items() if key != "protocol"} for group in file["traffic"]]
     return (
         traffic,
-        file["expect"],
+        file["expect"]["connections.peak"],
         [file["topology"][key] for key in ("site_rtt_ms", "client_rtt_ms", "convergence_ms")],
     )
 
