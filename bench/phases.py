@@ -3,6 +3,7 @@
 
 Every time is by the drill's clock, and a core is one CPU second in one of its seconds.
 Options that it does not know go to `flowfabric drill`. With no scenario it reads an earlier run's folder.
+On several machines, collect their folders into one, and have `drill-merge` write report.json there.
 """
 
 import argparse
@@ -71,30 +72,37 @@ class Series:
         return None
 
 
+def read_samples(file: Path) -> list[Row]:
+    """One machine's. Each gets a time, counted from the start of the timed part."""
+    rows = [json.loads(line) for line in file.read_text().splitlines()]
+    timed = [row for row in rows if "at_s" in row]
+    real_times = [row["real_s"] for row in timed]
+    times = list(itertools.accumulate((row["at_s"] for row in timed), max))
+    for row in rows:
+        row.setdefault("at_s", times[max(bisect.bisect(real_times, row["real_s"]) - 1, 0)])
+    # The last sample before a line is older than the line.
+    zero = max(
+        row["at_s"] - float(match[1]) for row in rows if (match := TIMED_LINE.match(row.get("text", "")))
+    )
+    return [row | {"at_s": row["at_s"] - zero} for row in rows]
+
+
 class Run:
-    """Times count from the start of the timed part."""
+    """Times count from the start of the timed part. Real times are those of the first machine."""
 
     def __init__(self, folder: Path) -> None:
         self.report = json.loads((folder / "report.json").read_text())
-        rows = [json.loads(line) for line in (folder / "samples.jsonl").read_text().splitlines()]
-        timed = [row for row in rows if "at_s" in row]
-        self.real_times = [row["real_s"] for row in timed]
-        self.times = list(itertools.accumulate((row["at_s"] for row in timed), max))
-        for row in rows:
-            row.setdefault("at_s", self.times[max(bisect.bisect(self.real_times, row["real_s"]) - 1, 0)])
-        lines = [row for row in rows if row["kind"] == "line"]
-        zero = statistics.median(
-            row["at_s"] - float(match[1]) for row in lines if (match := TIMED_LINE.match(row["text"]))
-        )
-        self.times = [at_s - zero for at_s in self.times]
+        machines = [read_samples(file) for file in sorted(folder.glob("samples*.jsonl"))]
+        self.rows = machines[0]
+        lines = [row for row in self.rows if row["kind"] == "line"]
         grouped = collections.defaultdict(list)
-        for row in rows:
-            row["at_s"] -= zero
-            if row["kind"] != "line":
-                role = row["name"].partition("/")[0] if row["kind"] == "lab" else row["kind"]
-                grouped[role, row["name"]].append(row)
+        for machine, rows in enumerate(machines):
+            for row in rows:
+                if row["kind"] != "line":
+                    role = row["name"].partition("/")[0] if row["kind"] == "lab" else row["kind"]
+                    grouped[role, row["name"], machine].append(row)
         self.series: dict[str, list[Series]] = collections.defaultdict(list)
-        for (role, name), own in grouped.items():
+        for (role, name, _), own in grouped.items():
             self.series[role].append(Series(name, own))
 
         self.ready_s, start_s = next(
@@ -106,7 +114,7 @@ class Run:
         self.real_span_s = (lines[0]["real_s"], lines[-1]["real_s"])
 
     def real_s(self, at_s: float) -> float:
-        return float(self.real_times[min(bisect.bisect(self.times, at_s), len(self.times) - 1)])
+        return float(next((row for row in self.rows if row["at_s"] >= at_s), self.rows[-1])["real_s"])
 
     def rates(self, roles: Iterable[str], read: Reading, from_s: float, to_s: float) -> list[float]:
         """Of those that ran in that time."""
@@ -281,16 +289,21 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="for the report and the samples")
     parser.add_argument("scenario", nargs="?", help="one that loses a site, or cuts one off")
     parser.add_argument("--program", default=ROOT / "build/flowfabric")
+    parser.add_argument("--machine", help="as for the drill")
     arguments, options = parser.parse_known_args()
-    report = arguments.folder / "report.json"
+    folder, machine = arguments.folder, arguments.machine
+    report = folder / "report.json"
     status = 0
     if arguments.scenario:
-        arguments.folder.mkdir(parents=True, exist_ok=True)
-        command = [str(arguments.program), "drill", arguments.scenario, f"--report={report}", *options]
-        status = asyncio.run(record(command, arguments.folder / "samples.jsonl"))
+        folder.mkdir(parents=True, exist_ok=True)
+        command = [str(arguments.program), "drill", arguments.scenario, *options]
+        if machine:
+            command += [f"--machine={machine}", f"--part={folder}/{machine}.part"]
+            return asyncio.run(record(command, folder / f"samples-{machine}.jsonl"))
+        status = asyncio.run(record([*command, f"--report={report}"], folder / "samples.jsonl"))
     if not report.exists():
         sys.exit(f"{report} is missing")
-    show(Run(arguments.folder))
+    show(Run(folder))
     return status
 
 

@@ -6,9 +6,11 @@ A node's status carries the drill's clock, so the samples are timed by that cloc
 import asyncio
 import collections
 import contextlib
+import functools
 import json
 import os
 import re
+import subprocess
 import time
 import tomllib
 from dataclasses import dataclass
@@ -64,16 +66,23 @@ def digest_of(status: Row) -> Row:
     }
 
 
+@functools.cache
+def token_of(program: str, key_file: Path) -> str:
+    return subprocess.check_output([program, "key", "token", key_file], text=True).strip()
+
+
 @dataclass
 class Node:
     name: str
     pid: int
     admin: str
+    key_file: Path
     is_asked: bool = False
 
 
 class Recorder:
-    def __init__(self, drill: int, out: TextIO) -> None:
+    def __init__(self, program: str, drill: int, out: TextIO) -> None:
+        self.program = program
         self.drill = drill
         self.out = out
         self.nodes: dict[int, Node] = {}
@@ -98,9 +107,9 @@ class Recorder:
                         self.etcd.add(pid)
                     elif "--config" in words:
                         file = Path(words[words.index("--config") + 1])
-                        self.nodes[pid] = Node(
-                            file.stem, pid, tomllib.loads(file.read_text())["node"]["admin"]
-                        )
+                        settings = tomllib.loads(file.read_text())
+                        key_file = file.parent / settings["key_file"]
+                        self.nodes[pid] = Node(file.stem, pid, settings["node"]["admin"], key_file)
 
     def sample_the_rest(self) -> None:
         for thread in Path(f"/proc/{self.drill}/task").glob("*"):
@@ -118,7 +127,8 @@ class Recorder:
         with contextlib.suppress(OSError, ValueError, KeyError, TimeoutError, EOFError):
             reader, writer = await asyncio.open_connection(host, int(port))
             with contextlib.closing(writer):
-                writer.write(f"GET /status HTTP/1.0\r\nHost: {node.admin}\r\n\r\n".encode())
+                token = token_of(self.program, node.key_file)
+                writer.write(f"GET /status HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
                 answer = await asyncio.wait_for(reader.read(), PATIENCE_S)
             status = json.loads(answer.partition(b"\r\n\r\n")[2])
             row = digest_of(status)
@@ -154,7 +164,7 @@ async def record(command: list[str], samples: Path) -> int:
     drill = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
     assert drill.stdout
     with samples.open("w", buffering=1) as out:
-        recorder = Recorder(drill.pid, out)
+        recorder = Recorder(command[0], drill.pid, out)
         patrol = asyncio.create_task(recorder.patrol())
         async for line in drill.stdout:
             print(line.decode(), end="", flush=True)
