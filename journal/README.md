@@ -308,6 +308,7 @@ Entries from before 0.5.0 use these names:
 - [Drills that were void on a virtual machine](void-drills.md) (0.1.0)
 - [Random runs with exits in only some sites](subsets-of-exits.md) (0.5.1)
 - [Drills in slow motion](slow-motion.md) (0.6.0)
+- [Where the time of Kestrel's whole load goes](where-the-time-goes.md) (0.6.0)
 
 ### Tests, reviews and the build
 
