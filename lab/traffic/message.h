@@ -63,8 +63,9 @@ struct Message {
   uint16_t length = 0;
   uint16_t mss = 0;
   uint16_t count = 0;  // How many packets its sender has sent. Only a player's is sent, as the IPv4 id.
-  uint32_t seq = 0;    // UDP: the datagram's number. ICMP: the quoted segment's, or datagram's ConnId.
-  uint32_t ack = 0;    // UDP: microseconds between its sender's writes.
+  uint16_t sack_length = 1;
+  uint32_t seq = 0;  // UDP: the datagram's number. ICMP: the quoted segment's, or datagram's ConnId.
+  uint32_t ack = 0;  // UDP: microseconds between its sender's writes.
   uint32_t sack_end = 0;
   Tag tag;
 

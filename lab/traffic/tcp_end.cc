@@ -147,7 +147,10 @@ Message& TcpEnd::emit(uint8_t flags, uint32_t seq, Time now, Effects& effects) {
   message.seq = seq;
   message.ack = acks ? rcv_nxt_ : 0;
   message.has_sack = out_of_order_ != nullptr;
-  if (message.has_sack) message.sack_end = out_of_order_->back().end();
+  if (message.has_sack) {
+    message.sack_end = out_of_order_->back().end();
+    message.sack_length = static_cast<uint16_t>(message.sack_end - out_of_order_->back().seq);
+  }
   message.tag.conn = conn_;
   message.tag.acks_original = got_original_;
   message.tag.written = message.tag.sent = now;
@@ -189,6 +192,14 @@ uint32_t TcpEnd::bare_seq() const {
 }
 
 void TcpEnd::send_ack(Time now, Effects& effects) { emit(tcp::kAck, bare_seq(), now, effects); }
+
+// RFC 2883. Only the fabric looks at this report, so it is made only for the fabric's own bytes.
+void TcpEnd::report_duplicate(const Message& duplicate, Time now, Effects& effects) {
+  Message& answer = emit(tcp::kAck, bare_seq(), now, effects);
+  answer.has_sack = true;
+  answer.sack_end = duplicate.end_seq();
+  answer.sack_length = duplicate.length;
+}
 
 // Otherwise the ACK leaves as soon as the program has read the data.
 void TcpEnd::plan_ack(Time now) {
@@ -318,12 +329,15 @@ void TcpEnd::receive_open(const Message& message, Time now, Effects& effects) {
   }
   if (message.has(tcp::kSyn)) return challenge(now, effects);
   const bool has_data = message.end_seq() != message.seq;
+  if (message.length == 1 && message.tag.conn == kNoConn && before(message.seq, rcv_nxt_))
+    return report_duplicate(message, now, effects);
   if (!is_in_window(message)) return has_data ? send_ack(now, effects) : challenge(now, effects);
   if (!message.has(tcp::kAck)) return;
   if (before(snd_nxt_, message.ack) || before(message.ack, snd_una_ - kWindowBytes)) {
     return challenge(now, effects);
   }
-  if (is_linux() && (before(snd_una_, message.ack) || !before(message.seq, rcv_nxt_)))
+  if (is_linux() &&
+      (before(snd_una_, message.ack) || (message.ack == snd_una_ && !before(message.seq, rcv_nxt_))))
     window_is_shut_ = message.shuts_window;
   if (has_data) take_data(message, now, effects);
   take_ack(message, now, effects);

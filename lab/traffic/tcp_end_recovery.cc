@@ -85,6 +85,9 @@ void TcpEnd::put_probe_off(bool is_alone, Time now) {
 // After an ACK for something new.
 void TcpEnd::restart_timer(Time now) {
   if (unacked_.empty() || unacked_.front().sent == kNever) return disarm();
+  // The peer has taken a SACK back, unless its next ACK is on its way.
+  if (is_linux() && unacked_.front().was_sacked)
+    return arm(Timer::kTimeout, now, std::max<Duration>(measured_.smoothed() / 2, 10ms));
   if (is_linux()) return may_probe() ? arm_probe(now) : arm_timeout(now);
   // While ACKs keep coming, however late, nothing times out.
   const Time sent = unacked_.front().sent;
@@ -121,6 +124,9 @@ void TcpEnd::time_out() {
 void TcpEnd::resend(Time now, Effects& effects) {
   if (now - progress_at_ >= kDataPatience) return abandon(effects.gave_up);
   if (unacked_.front().sent == kNever) return ask_for_window(now, effects);
+  if (unacked_.front().was_sacked) {
+    for (Piece& piece : unacked_) piece.was_sacked = false;
+  }
   if (is_linux()) time_out();
   arm(Timer::kTimeout, now, timeout());
   // Linux joins to the oldest segment those that it has sent since, as far as they fit.
@@ -145,12 +151,19 @@ void TcpEnd::receive_icmp(const Message& message, Time now, Effects& effects) {
 }
 
 void TcpEnd::take_sack(const Message& message, Time now) {
-  Piece* sacked = std::ranges::find(unacked_, message.sack_end, &Piece::end);
-  if (sacked == unacked_.end()) return;
-  const bool is_proof = proves_arrival(*sacked, now);
-  sacked->was_sacked = true;
-  sacked->takes_window = sacked->is_lost = false;
-  if (is_proof) find_losses(*sacked, now);
+  const uint32_t begin = message.sack_end - message.sack_length;
+  if (!before(snd_una_, begin) || before(snd_nxt_, message.sack_end)) return;
+  const auto is_covered = [&](const Piece& piece) {
+    return !before(piece.seq, begin) && !before(message.sack_end, piece.end());
+  };
+  const std::optional<Piece> latest = latest_of(
+      unacked_, [&](const Piece& piece) { return is_covered(piece) && proves_arrival(piece, now); });
+  for (Piece& piece : unacked_) {
+    if (!is_covered(piece)) continue;
+    piece.was_sacked = true;
+    piece.takes_window = piece.is_lost = false;
+  }
+  if (latest) find_losses(*latest, now);
 }
 
 // Whether an ACK for it is news of its last sending. One that is quicker than any round trip so far may be

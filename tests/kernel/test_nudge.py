@@ -50,6 +50,24 @@ def test_known_issue_a_socket_that_asks_for_errors_gets_none_in_a_failover(tmp_p
             raise SoftError
 
 
+def test_behind_a_quick_router_a_socket_that_asks_for_errors_gets_none(tmp_path: Path) -> None:
+    with Lab(tmp_path, topology=topology(100, RTT_MS, True)) as lab:
+        arena = Arena(lab)
+        matches = [arena.join("quiet", place, family) for place in PLACES for family in FAMILIES]
+        for match in matches:
+            match.client.connection.setsockopt(*RECVERR[match.client.connection.family], 1)
+        stopwatch = Stopwatch()
+        lab.do("site_down", site=PLAYERS_SITE)
+        rest(2.5)
+        assert probes(lab, "canary") > 0
+        if not STRICT and stopwatch.stood_s > 0.05:
+            pytest.skip("the machine stood still, so the gap may have been a long one")
+        assert arena.nudges() == 0
+        for match in matches:
+            assert match.client.connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+            assert_carries(match)
+
+
 def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path):
     with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
         arena = Arena(lab)
@@ -115,14 +133,14 @@ def test_a_split_resets_no_idle_young_far_client(tmp_path: Path) -> None:
         time.sleep(5)
         lab.do("site_isolate", site=PLAYERS_SITE, for_ms=2000)
         time.sleep(4)
-        assert young_client_probes(lab) > 0
+        assert probes(lab, "canary") > 0
         for match in matches:
             assert_carries(match)
 
 
-def young_client_probes(lab: Lab) -> int:
+def probes(lab: Lab, cause: str) -> int:
     hosts = [host for host in lab.info["backends"] if host["site"] != PLAYERS_SITE]
-    return sum(lab.status(host)["counters"]["probes"]["young_client"] for host in hosts)
+    return sum(lab.status(host)["counters"]["probes"][cause] for host in hosts)
 
 
 def delay_of_two_early_writes(lab: Lab, way_s: float, prompt_ack: bool = True) -> float:
@@ -159,13 +177,13 @@ def test_a_shut_window_makes_no_client_without_sack_late(tmp_path: Path) -> None
     with Lab(tmp_path, topology=topology(300, 240, True, site_rtt_ms=60)) as lab:
         lab.run("client", "sysctl", "net.ipv4.tcp_sack=0")
         delay_of_two_early_writes(lab, way_s=0.135)
-        assert young_client_probes(lab) == 0
+        assert probes(lab, "young_client") == 0
 
 
 def test_a_shut_window_makes_no_client_with_a_delayed_ack_late(tmp_path: Path) -> None:
     with Lab(tmp_path, topology=topology(700, 120, True, site_rtt_ms=60)) as lab:
         delay_of_two_early_writes(lab, way_s=0.075, prompt_ack=False)
-        assert young_client_probes(lab) == 0
+        assert probes(lab, "young_client") == 0
 
 
 @pytest.mark.xfail(strict=True, raises=LateError, reason="journal/loss-probes.md")

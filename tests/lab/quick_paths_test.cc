@@ -43,9 +43,9 @@ std::vector<uint8_t> plain_bytes_of(const Message& message, Direction direction)
 auto fields_of(const Message& m) {
   const Tag& tag = m.tag;
   return std::tuple(m.tuple.key(), m.kind, m.flags, m.is_damaged, m.has_sack, m.shuts_window, m.has_marks,
-                    m.from_site, m.length, m.mss, m.count, m.seq, m.ack, m.sack_end, tag.conn, tag.site,
-                    tag.is_last, tag.turns_down_syn, tag.acks_original, tag.is_resend, tag.written, tag.sent,
-                    tag.retry);
+                    m.from_site, m.length, m.mss, m.count, m.seq, m.ack, m.sack_end, m.sack_length, tag.conn,
+                    tag.site, tag.is_last, tag.turns_down_syn, tag.acks_original, tag.is_resend, tag.written,
+                    tag.sent, tag.retry);
 }
 
 // Returns whether the quick path took it.

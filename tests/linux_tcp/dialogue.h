@@ -58,6 +58,16 @@ class Dialogue : public Transcript {
     client.receive(message);
   }
 
+  // As a home sends it, which knows only the ISNs.
+  void early_sack(uint32_t from, uint32_t to) {
+    cue_ = client.now();
+    Message message{.tuple = tuple_, .flags = tcp::kAck, .seq = kServerIsn + 1, .ack = isn_ + 1};
+    message.has_sack = true;
+    message.sack_end = isn_ + to;
+    message.sack_length = static_cast<uint16_t>(to - from);
+    client.receive(message);
+  }
+
   void shut_window(bool shuts) {
     cue_ = client.now();
     Message message{.tuple = tuple_, .flags = tcp::kAck, .seq = kServerIsn + 1, .ack = isn_ + acked_};
@@ -93,9 +103,13 @@ class Dialogue : public Transcript {
         waits.pop_back();
       }
       last = message;
-      note(fmt::format("{}{} seq {} ack {} length {}", message->has(tcp::kSyn) ? "SYN" : "",
-                       message->has(tcp::kRst) ? "RST" : "", message->seq - isn_,
-                       message->has(tcp::kAck) ? message->ack - kServerIsn : 0, message->length));
+      const bool quotes_old_byte =
+          message->has_sack && static_cast<int32_t>(kServerIsn - message->sack_end) >= 0;
+      note(
+          fmt::format("{}{} seq {} ack {} length {}{}", message->has(tcp::kSyn) ? "SYN" : "",
+                      message->has(tcp::kRst) ? "RST" : "", message->seq - isn_,
+                      message->has(tcp::kAck) ? message->ack - kServerIsn : 0, message->length,
+                      quotes_old_byte ? fmt::format(" quotes -{}", kServerIsn + 1 - message->sack_end) : ""));
     }
     add(client.has_failed() ? "failed" : "alive", {});
   }

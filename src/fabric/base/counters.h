@@ -87,9 +87,12 @@ namespace ff {
   X(kProbeKeepalive, "probes", "keepalive")                           \
   X(kProbeHalfOpen, "probes", "half_open")                            \
   X(kProbeShutWindow, "probes", "shut_window")                        \
+  X(kProbeCanary, "probes", "canary")                                 \
   X(kProbeYoungClient, "probes", "young_client")                      \
   X(kProbeAddressProof, "probes", "address_proof")                    \
   X(kNudges, "nudges", "")                                            \
+  X(kEarlySacks, "early_sacks", "sent")                               \
+  X(kNeedlessAnswers, "early_sacks", "needless")                      \
   X(kVoteReleased, "freed_votes", "released")                         \
   X(kVoteForgotten, "freed_votes", "forgotten")                       \
   X(kTransferCatchUp, "transfers", "catch_up")                        \

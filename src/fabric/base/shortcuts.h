@@ -23,6 +23,7 @@ namespace ff {
   X(kPendingResets, "pending-resets")             \
   X(kNudge, "nudge")                              \
   X(kShutWindows, "shut-windows")                 \
+  X(kEarlySacks, "early-sacks")                   \
   X(kSecondCopies, "second-copies")               \
   X(kDoubledDatagrams, "doubled-datagrams")       \
   X(kRelief, "relief")                            \

@@ -124,7 +124,7 @@ bool GateAdmission::may_be_refused(const msg::Admit& admit, const Key& key) {
 }
 
 void GateAdmission::note_admitted(Hold& hold, const msg::Admit& admit, const Packet& packet) {
-  if (hold.flow.is_tcp() && !hold.has_seen_syn(packet.seq)) tcp_.young_clients.on_admitted(hold, admit);
+  if (hold.flow.is_tcp() && !hold.has_seen_syn(packet.seq)) tcp_.shut_windows.on_admitted(hold, admit);
   hold.on_admit(packet, to_seconds(node_.now()));
   tcp_.unanswered_syns.on_admitted(hold);
   limits_.on_admitted(hold);

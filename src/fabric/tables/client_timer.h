@@ -40,9 +40,9 @@ struct ClientTimer {
   Span votes;  // The part of the handshake that no later round trip has.
   uint8_t samples;
   uint8_t rounds : 7;
-  bool is_shut : 1;  // An agent has told the client that the window is 0, and must open it again.
+  bool is_guarded : 1;  // An agent may have told the client that the window is 0, and must open it again.
   uint16_t round_began_ms;
-  uint16_t window;  // The server's first, or its last in a gap.
+  uint16_t window;  // The server's first.
 };
 static_assert(sizeof(ClientTimer) == 8);
 

@@ -11,14 +11,15 @@
 #include "fabric/node.h"
 #include "fabric/offload/lent_holds.h"
 #include "fabric/tables/hold_table.h"
-#include "fabric/tcp/young_clients.h"
+#include "fabric/tcp/canaries.h"
+#include "fabric/tcp/tcp_repair.h"
 #include "table/pacing.h"
 
 namespace ff {
 
 class Nudger {
  public:
-  Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent, YoungClients& young);
+  Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent, TcpRepair& tcp);
 
   // `node.peers` can be believed only with a fresh view.
   Time tick(bool fresh_view);
@@ -34,6 +35,7 @@ class Nudger {
     Time search_from{};
     uint8_t more_errors = 0;  // Than usual, for a back-off that has had time to grow.
     size_t searched = 0;
+    std::shared_ptr<Canaries> canaries{};  // Null if its length is known.
   };
 
   struct Nudge {
@@ -42,6 +44,7 @@ class Nudger {
     uint8_t rounds_left;
     bool agent_was_down;
     uint8_t more_errors;
+    std::shared_ptr<const Canaries> canaries;
   };
 
   // Busy, quiet and half-open connections have a queue each.
@@ -63,6 +66,7 @@ class Nudger {
   void watch_peers();
   void add(Gap gap);
   Time search();
+  Time ask_canaries();
   void enlist(const Gap& gap, uint32_t record);
   Time first_due(const Gap& gap, const Hold& hold) const;
   Nudge take_first(Queue& queue);
@@ -79,7 +83,7 @@ class Nudger {
   AgentPorts& ports_;
   HoldTable& table_;
   const LentHolds& lent_;
-  YoungClients& young_;
+  TcpRepair& tcp_;
 
   Time ticked_at_;
   std::optional<Time> shortage_began_;
@@ -90,6 +94,7 @@ class Nudger {
   std::vector<NodeId> live_forwarders_;
 
   std::deque<Gap> gaps_;
+  std::vector<std::shared_ptr<Canaries>> canaries_;  // Of the gaps that are not yet judged.
   Queue busy_;
   Queue quiet_;
   Queue half_open_;

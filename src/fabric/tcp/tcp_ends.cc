@@ -1,10 +1,38 @@
 #include "fabric/tcp/tcp_ends.h"
 
+#include "fabric/tables/window.h"
+
 namespace ff {
 
 // An open client's answer has its true numbers, and draws an exact RST from a host that has no socket for it.
 void TcpEnds::probe_client(const Hold& hold) const {
-  notifier_.probe(hold.flow, hold.isns(), Counter::kProbeKeepalive);
+  node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeKeepalive);
+}
+
+// An old byte is always answered, unlike a bare ACK.
+void TcpEnds::ask_client(const Hold& hold, uint32_t bytes_before_syn, Counter why) const {
+  static constexpr std::array<uint8_t, 1> kByte{};
+  const bool is_past = hold.server_next - hold.attempt_server_isn <= window::kLargestWindow;
+  if (hold.open() && (hold.attempt != Hold::Attempt::kNone || !is_past)) return;
+  const uint32_t ack = hold.open() ? hold.client_acked : hold.attempt_isn + 1;
+  const uint16_t window = std::max<uint16_t>(hold.timer().window, 1);
+  send_to_client(hold, {hold.attempt_server_isn - bytes_before_syn, ack, tcp::kAck, window, kByte}, why);
+}
+
+// The client may be open though its handshake's last ACK has not come.
+void TcpEnds::tell_window(const Hold& hold, uint16_t window) const {
+  if (hold.open()) {
+    send_to_client(hold, {hold.server_next, hold.client_acked, tcp::kAck, window},
+                   Counter::kProbeYoungClient);
+  } else if (hold.attempt == Hold::Attempt::kAnswered) {
+    send_to_client(hold, {hold.attempt_server_next, hold.attempt_isn + 1, tcp::kAck, window},
+                   Counter::kProbeYoungClient);
+  }
+}
+
+void TcpEnds::hand_over(const Hold& hold, Bytes segment) const {
+  if (hold.open() && (hold.server_number == kServerAsAsked || ports_.reaches_server(hold)))
+    ports_.send_to_server(hold.backend, segment);
 }
 
 void TcpEnds::reset_server(const Hold& hold) const {
@@ -13,7 +41,7 @@ void TcpEnds::reset_server(const Hold& hold) const {
 
 void TcpEnds::reset_both_ends(Hold& hold, Counter why) const {
   lent_.take_back(hold);
-  notifier_.reset_unheard(hold.flow, hold.server_next, why);
+  node_.notifier.reset_unheard(hold.flow, hold.server_next, why);
   reset_server(hold);
   hold.state = Hold::State::kAborted;
 }
@@ -21,6 +49,13 @@ void TcpEnds::reset_both_ends(Hold& hold, Counter why) const {
 void TcpEnds::send_to_server(const Hold& hold, const Segment& segment) const {
   std::array<uint8_t, kMaxHeaderBytes> buffer;
   ports_.send_to_server(hold.backend, build_tcp(buffer, hold.flow, Direction::kToServer, segment));
+}
+
+void TcpEnds::send_to_client(const Hold& hold, const Segment& segment, Counter why) const {
+  node_.counters.add(why);
+  std::array<uint8_t, kMaxHeaderBytes + 1> buffer;
+  node_.ports.send_to_player(hold.flow.client.address,
+                             build_tcp(buffer, hold.flow, Direction::kToClient, segment));
 }
 
 }  // namespace ff

@@ -4,22 +4,24 @@
 
 #include "fabric/tcp/brake.h"
 #include "fabric/tcp/deaf_servers.h"
+#include "fabric/tcp/early_sacks.h"
 #include "fabric/tcp/keepalives.h"
 #include "fabric/tcp/lost_resets.h"
 #include "fabric/tcp/receipts.h"
+#include "fabric/tcp/shut_windows.h"
 #include "fabric/tcp/unanswered_syns.h"
-#include "fabric/tcp/young_clients.h"
 
 namespace ff {
 
 struct TcpRepair {
   TcpRepair(Node& node, AgentPorts& ports, HoldTable& table, LentHolds& lent)
-      : ends(node.notifier, ports, lent),
+      : ends(node, ports, lent),
         brake(node),
         unanswered_syns(node, table),
         deaf_servers(node, table, lent, ends),
         receipts(node.clocks),
-        young_clients(node, table, ends),
+        shut_windows(node, table, ends),
+        early_questions(node, table, lent, ends),
         keepalives(node.clocks, node.rules, node.counters, lent, ends),
         lost_resets(node, table, lent, ends) {}
 
@@ -28,7 +30,8 @@ struct TcpRepair {
   UnansweredSyns unanswered_syns;
   DeafServers deaf_servers;
   Receipts receipts;
-  YoungClients young_clients;
+  ShutWindows shut_windows;
+  EarlyQuestions early_questions;
   Keepalives keepalives;
   LostResets lost_resets;
 };
