@@ -29,18 +29,22 @@ Ingress::Ingress(Node& node, Home& home)
 }
 
 // Packets go a group at a time, and each step has a short loop of its own, so that the processor overlaps
-// their waits for memory. One group's table entries load while the group before it is steered.
+// their waits for memory. What one step has begun to load arrives while other groups take theirs.
 void Ingress::on_packets(std::span<const Bytes> packets, Time received) {
   node_.counters.add(Counter::kPlayerPackets, packets.size());
   if (node_.now() - received >= kDeadline) return node_.counters.add(Counter::kDropTooOld, packets.size());
   admission().guard().note_wait(node_.now() - received);
-  Group loading;
-  for (size_t turn = 0; !packets.empty(); ++turn) {
-    const Group next = stage(packets, groups_[turn % 2]);
+  Group staged;
+  Group routed;
+  for (size_t turn = 0; !packets.empty() || !staged.empty() || !routed.empty(); ++turn) {
+    for (const Staged& next : routed) {
+      if (next.is_stranded) lookups_.resets().prefetch_client(next.key);
+    }
+    const Group next = stage(packets, groups_[turn % groups_.size()]);
     packets = packets.subspan(next.size());
-    steer_group(std::exchange(loading, next), received);
+    find_routes(staged);
+    steer_group(std::exchange(routed, std::exchange(staged, next)), received);
   }
-  steer_group(loading, received);
 }
 
 // Takes as many packets as there is room for.
@@ -62,24 +66,26 @@ void Ingress::find_routes(Group group) {
   for (Staged& next : group) next.cached = next.packet.is_syn() ? nullptr : cache_.find(next.key);
   for (Staged& next : group) {
     next.host = next.cached != nullptr ? node_.peers.find(next.cached->host) : nullptr;
-    if (next.host != nullptr && next.host->verdict == Health::kAlive) continue;
-    home_.seats().prefetch(next.key.shard);
-    lookups_.resets().prefetch(next.key);
+    next.found_at = cache_.changes();
+    next.is_stranded = next.host != nullptr ? next.host->verdict != Health::kAlive : !next.packet.is_syn();
+    if (next.host == nullptr || next.is_stranded) home_.seats().prefetch(next.key.shard);
+    if (!next.is_stranded) continue;
+    lookups_.prefetch(next.key);
+    if (next.cached != nullptr) continue;
+    openings_.prefetch(next.key);
+    admission().guard().prefetch(next.key.flow);
   }
 }
 
 void Ingress::steer_group(Group group, Time received) {
-  if (group.empty()) return;
-  find_routes(group);
-  const uint64_t changes = cache_.changes();
   for (Staged& next : group) {
-    if (cache_.changes() != changes) find_routes({&next, 1});
+    if (cache_.changes() != next.found_at) find_routes({&next, 1});
     steer(next, received);
   }
 }
 
 [[gnu::always_inline]] inline void Ingress::steer(const Staged& staged, Time received, DatagramName name) {
-  const auto& [packet, key, cached, host] = staged;
+  const auto& [packet, key, cached, host, found_at, is_stranded] = staged;
   if (!has_tuple(packet)) return handle_other(packet, received);
   if (node_.rules.judges_packets() && is_policed(packet)) return;
   if (cached == nullptr) return steer_unrouted(packet, key, received, name);

@@ -35,7 +35,9 @@ class Ingress {
     Packet packet;
     Key key;
     CachedRoute* cached = nullptr;
-    Peer* host = nullptr;  // The cached route's.
+    Peer* host = nullptr;            // The cached route's.
+    uint64_t found_at = UINT64_MAX;  // At so many changes of the cache.
+    bool is_stranded = false;        // It is no SYN, and has no route to a live host.
   };
   using Group = std::span<Staged>;
 
@@ -64,7 +66,7 @@ class Ingress {
   TokenBucket answers_;         // To pings, and to packets for no service.
   TokenBucket larger_answers_;  // Those that are larger than what they answer.
   std::vector<uint8_t> echo_;
-  std::array<std::array<Staged, kGroupPackets>, 2> groups_;
+  std::array<std::array<Staged, kGroupPackets>, 3> groups_;
 };
 
 }  // namespace ff

@@ -31,8 +31,8 @@ class TableArray {
   static_assert(std::is_trivially_copyable_v<T> && alignof(T) == 1);
 
   TableArray() = default;
-  explicit TableArray(uint32_t size) : size_(size) {
-    items_ = take_from_source();
+  explicit TableArray(uint32_t size, bool from_source = true) : size_(size) {
+    if (from_source) items_ = take_from_source();
     if (items_ == nullptr) items_ = std::allocator<T>().allocate(size);
     std::uninitialized_value_construct_n(items_, size);
   }

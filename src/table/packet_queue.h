@@ -3,10 +3,8 @@
 #pragma once
 
 #include <deque>
-#include <vector>
 
 #include "table/long_queue.h"
-#include "wire/archive.h"
 
 namespace ff {
 
@@ -22,56 +20,58 @@ class PacketQueue {
 
   bool empty() const { return entries_.empty(); }
   bool full() const { return entries_.size() >= most_packets_ || bytes_ >= most_bytes_; }
-  uint64_t first_id() const { return first_id_; }
-  uint64_t end_id() const { return first_id_ + entries_.size(); }
+  uint64_t first_id() const { return entries_.first_id(); }
 
   // Returns its id, which is never 0.
   uint64_t push(const Item& item, Bytes packet) {
-    if (blocks_.empty() || blocks_.back().bytes.capacity() - blocks_.back().bytes.size() < packet.size()) {
-      blocks_.emplace_back().bytes.reserve(std::max(kBlockBytes, packet.size()));
-      bytes_ += blocks_.back().bytes.capacity();
+    if (blocks_.empty() || blocks_.back().bytes.size() - blocks_.back().used < packet.size()) {
+      const auto size = static_cast<uint32_t>(std::max(kBlockBytes, packet.size()));
+      blocks_.push_back({TableArray<uint8_t>(size, /*from_source=*/blocks_.size() > 1)});
+      bytes_ += size;
     }
     Block& block = blocks_.back();
-    block.bytes.insert(block.bytes.end(), packet.begin(), packet.end());
-    block.last_id = end_id();
-    entries_.push_back({item, Bytes(block.bytes).last(packet.size())});
+    uint8_t* copy = block.bytes.data() + std::exchange(block.used, block.used + packet.size());
+    std::ranges::copy(packet, copy);
+    block.last_id = entries_.end_id();
+    entries_.push_back({item, {copy, packet.size()}});
     return block.last_id;
   }
 
-  Entry* find(uint64_t id) { return id - first_id_ < entries_.size() ? &entries_[id - first_id_] : nullptr; }
+  Entry* find(uint64_t id) { return entries_.find(id); }
   Entry& front() { return entries_.front(); }
+  void prefetch(uint64_t id) const { entries_.prefetch(id); }
 
   void pop() {
     entries_.pop_front();
-    ++first_id_;
-    for (; blocks_.size() > 1 && blocks_.front().last_id < first_id_; blocks_.pop_front())
-      bytes_ -= blocks_.front().bytes.capacity();
-    if (entries_.empty()) blocks_.front().bytes.clear();
+    for (; !blocks_.empty() && blocks_.front().last_id < first_id(); blocks_.pop_front())
+      bytes_ -= blocks_.front().bytes.size();
   }
 
   // Loading is for an empty one.
   void serialize(Archive& archive) {
-    archive(first_id_);
+    uint64_t first = first_id();
+    archive(first);
+    if (archive.loading()) entries_ = LongQueue<Entry>(first);
     for (size_t index = 0, count = archive.count(entries_.size()); index < count; ++index) {
-      Entry entry = archive.loading() ? Entry{} : entries_[index];
+      Entry entry = archive.loading() ? Entry{} : *find(first + index);
       archive(static_cast<Item&>(entry), entry.packet);
       if (archive.loading()) push(entry, entry.packet);
     }
   }
 
  private:
-  static constexpr size_t kBlockBytes = size_t{32} << 10;
+  static constexpr size_t kBlockBytes = size_t{16} << 10;
 
   struct Block {
-    std::vector<uint8_t> bytes;  // It never grows beyond its first capacity.
+    TableArray<uint8_t> bytes;
+    size_t used = 0;
     uint64_t last_id = 0;
   };
 
   size_t most_packets_;
   size_t most_bytes_;
-  LongQueue<Entry> entries_;
+  LongQueue<Entry> entries_{1};
   std::deque<Block> blocks_;
-  uint64_t first_id_ = 1;
   size_t bytes_ = 0;
 };
 

@@ -30,6 +30,10 @@ class FloodGuard {
 
   // For a packet that has no route and is no SYN. Like the next, it counts what it sheds.
   bool sheds_packet(const Packet& packet);
+  void prefetch(const Flow& flow) const {
+    const FloodSieve::Kind kind = flow.is_tcp() ? FloodSieve::kSegment : FloodSieve::kDatagram;
+    prefetch_lines(&sieve_->paid_at[kind][network_of(flow.client.address) % FloodSieve::kAccounts], 1);
+  }
   bool sheds_new_udp_flow(const Flow& flow, size_t packets);
   // Then this is not its first try.
   bool has_shed(const Flow& flow) { return is_flooded() && find_shed(flow); }

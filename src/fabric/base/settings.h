@@ -29,6 +29,7 @@ struct Settings {
   Duration batch{};
   bool nudge = true;               // Whether an agent undoes TCP's back-off after a gap.
   size_t small_fabric_nodes = 48;  // Up to here there are no lanes, and all nodes talk to each other.
+  size_t storm_clients = 10'000;   // A home with so many clients of silent hosts saves work where it can.
   bool tests_replies = false;      // Whether it probes its way out. Its file turns this on with a TUN device.
   uint64_t random_seed = 0;        // Differs for every process.
   // A forwarder's UDP votes, which do not count against max_flows. With none, as many as that.

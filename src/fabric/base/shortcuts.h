@@ -21,6 +21,7 @@ namespace ff {
   X(kRouteWaiters, "route-waiters")               \
   X(kPacketsToEverySite, "packets-to-every-site") \
   X(kPendingResets, "pending-resets")             \
+  X(kFewWitnesses, "few-witnesses")               \
   X(kNudge, "nudge")                              \
   X(kShutWindows, "shut-windows")                 \
   X(kEarlySacks, "early-sacks")                   \
@@ -30,6 +31,7 @@ namespace ff {
   X(kFetchedRoutes, "fetched-routes")             \
   X(kPushedRoutes, "pushed-routes")               \
   X(kDeposits, "deposits")                        \
+  X(kLateDeposits, "late-deposits")               \
   X(kHeirs, "heirs")                              \
   X(kLentLedgers, "lent-ledgers")                 \
   X(kSoleWitnesses, "sole-witnesses")             \

@@ -90,7 +90,8 @@ void Seats::adopt(ShardId shard, std::span<const Seat> seats) {
 Health Seats::health(ShardId shard, SiteId site) const {
   const NodeId id = holder(shard, site);
   const Peer* peer = node_.peers.find(id);
-  return id == NodeId::kNone || (peer != nullptr && peer->replaced) ? Health::kDead : node_.peers.health(id);
+  if (peer != nullptr) return peer->replaced ? Health::kDead : node_.peers.health(*peer);
+  return id == NodeId::kNone ? Health::kDead : node_.peers.health(id);
 }
 
 NodeId Seats::successor(ShardId shard, SiteId site) const {

@@ -104,7 +104,7 @@ class Home {
   HomeLimits limits_{node_, votes_};
   LastHolds last_holds_{node_};
   Auditor auditor_;
-  Depositor depositor_{node_, seats_, transfers_, votes_, bookmark_};
+  Depositor depositor_{node_, seats_, transfers_, votes_, vote_log_, bookmark_};
   RouteWaiters waiters_{node_};
   HalfOpenHolds half_open_;
   Bars bars_{node_};

@@ -78,9 +78,8 @@ void Openings::on_second_syn(Opening& opening, Bytes syn, Time received) {
 
 Time Openings::challenge_some() {
   // A server that has had another copy must not find the NAT's mapping closed.
-  return admission_.proofs().tick(
-      [this](const Key& key) { return cache_.find(key) != nullptr || has(key.flow); },
-      std::bind_front(&Openings::on_syn, this));
+  return admission_.proofs().tick([this](const Key& key) { return cache_.find(key) != nullptr || has(key); },
+                                  std::bind_front(&Openings::on_syn, this));
 }
 
 bool Openings::is_better_repeated(const Opening& opening) const {

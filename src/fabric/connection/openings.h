@@ -40,7 +40,7 @@ class Openings {
   }
   void on_syn(const Key& key, const Packet& syn, Time received);
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
-  bool has(const Flow& flow) const { return openings_.find(flow) != nullptr; }
+  bool has(const Key& key) const { return openings_.find(key) != nullptr; }
   // Keeps a UDP packet if its flow is being opened.
   bool keep(const Key& key, Bytes packet, Time received, DatagramName name);
   // Keeps a TCP packet that follows a SYN whose host is about to answer.

@@ -1,7 +1,7 @@
 #include "fabric/lookup/decider.h"
 
 #include "fabric/base/invariant.h"
-#include "fabric/lookup/counted_resets.h"
+#include "fabric/lookup/minders.h"
 #include "fabric/placement/named_servers.h"
 
 namespace ff {
@@ -219,8 +219,14 @@ void Decider::end(Case& open_case, Proof proof) {
   } else if (open_case.evidence || !flow.is_tcp()) {
     const uint32_t seq = open_case.evidence.value_or(Evidence{}).ack;
     const bool is_dead = proof == Proof::kDead || open_case.candidates(node_) == Candidates::kDead;
-    is_dead ? reset_for_dead_host(node_, seats_, open_case.key, seq, proof, host)
-            : node_.notifier.reset(flow, seq, proof, host);
+    if (!is_dead) {
+      node_.notifier.reset(flow, seq, proof, host);
+    } else if (node_.notifier.reset_uncounted(flow, seq, proof, host)) {
+      const ShardId shard = open_case.key.shard;
+      const SiteSet counter = Minders(node_.peers, seats_, shard).first(1);
+      node_.transport.send(counter.empty() ? node_.self.id : seats_.holder(shard, counter.lowest()),
+                           msg::Told{flow, host});
+    }
   }
   if (!flow.is_tcp() || !open_case.later_evidence) return cases_.close(open_case, Counter::kDropNoRoute);
   cases_.go_wide(open_case);

@@ -24,7 +24,7 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
 void Lookups::on_miss(const Key& key, const Packet& packet, Time received, DatagramName name) {
   const bool udp = packet.kind == PacketKind::kUdp;
   const bool may_pass = seats_.site_votes(key.shard) || !limits_.requires_probes();
-  const bool is_opening = !udp && openings_.has(key.flow);
+  const bool is_opening = !udp && openings_.has(key);
   if (!udp && !is_opening && !passing_.has_case(key)) {
     if (evidence_in(packet) && passing_.hold_with_earlier(key, packet, received)) return;
     if (may_pass && seats_.alive(key.shard, node_.self.site))
@@ -83,7 +83,7 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     return passing_.report_closed(key, packet);
   }
   const bool is_tcp = packet.kind == PacketKind::kTcp;
-  const bool is_opening = is_tcp && openings_.has(key.flow);
+  const bool is_opening = is_tcp && openings_.has(key);
   if (is_tcp && !is_opening && node_.peers.has_quorum() && !node_.peers.alive(route.host) &&
       !passing_.has_case(key) && passing_.hold(key, packet, received, route.host)) {
     if (node_.peers.health(route.host) == Health::kDead) return;
@@ -122,7 +122,7 @@ Time Lookups::refuse_some() {
   const auto has_case = [this](const Flow& flow) { return cases_.find(flow) != nullptr; };
   return refusals_.run(has_case, [&](RefusalLine::Waiting& next) {
     // A later packet may have had its turn meanwhile.
-    if (has_case(next.key.flow) || openings_.has(next.key.flow))
+    if (has_case(next.key.flow) || openings_.has(next.key))
       return next.backlog.drop(node_, Counter::kDropNoRoom);
     look_up_failed(next.key, std::move(next.backlog), next.failure);
   });

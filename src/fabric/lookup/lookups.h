@@ -24,6 +24,12 @@ class Lookups {
   void on_not_mine(const Key& key, NodeId host, const msg::NotMine& not_mine);
 
   void prefetch(uint64_t id) const { cases_.prefetch(id); }
+  // For a packet that has no route to a live host.
+  void prefetch(const Key& key) const {
+    cases_.prefetch(key);
+    resets_.prefetch(key);
+  }
+  void prefetch_passed(uint64_t id) const { passed_.prefetch(id); }
   void on_votes(Peer& from, const msg::Votes& votes);
   void on_found(const msg::Found& found);
   void on_absent(Peer& from, const msg::Absent& absent);
@@ -62,7 +68,7 @@ class Lookups {
   const Votes& votes_;
   LookupLimits limits_{node_};
   Cases cases_;
-  PassedPackets passed_{node_};
+  PassedPackets passed_{node_.clocks, node_.peers, node_.counters};
   PendingResets resets_{node_, seats_, limits_, [this](const auto& client) { look_up_client(client); }};
   Passing passing_;
   Decider decider_{node_, seats_, openings_, cases_, passing_, limits_};

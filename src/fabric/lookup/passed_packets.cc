@@ -13,7 +13,7 @@ uint64_t PassedPackets::keep(const Packet& packet, Time received, NodeId host) {
   if (passed_.full()) return 0;
   const bool is_held = host != NodeId::kNone;
   if (is_held) awaited_.insert(host);
-  return passed_.push({node_.clocks.awake(), received, host, is_held ? State::kHeld : State::kAsked},
+  return passed_.push({clocks_.awake(), received, host, is_held ? State::kHeld : State::kAsked},
                       packet.bytes);
 }
 
@@ -22,10 +22,10 @@ const PassedPackets::Passed* PassedPackets::hold(uint64_t id, NodeId host) {
   if (kept == nullptr || kept->state != State::kAsked) return nullptr;
   kept->state = State::kHeld;
   kept->host = host;
-  if (is_worth_waiting_for(node_, host)) {
+  if (is_worth_waiting_for(peers_, host)) {
     awaited_.insert(host);
   } else {
-    review_at_ = std::min(review_at_, node_.now() + kBeat);  // By then one of the two has heard the news.
+    review_at_ = std::min(review_at_, clocks_.now() + kBeat);  // By then one of the two has heard the news.
   }
   return kept;
 }
@@ -39,8 +39,8 @@ Time PassedPackets::take_overdue(Duration patience, Take overdue) {
   answered_up_to_ = std::max(answered_up_to_, passed_.first_id());
   for (; Passed* passed = passed_.find(answered_up_to_); ++answered_up_to_) {
     if (passed->state != State::kAsked) continue;
-    const Duration waited = node_.clocks.awake() - passed->at;
-    if (waited < patience) return node_.now() + patience - waited;
+    const Duration waited = clocks_.awake() - passed->at;
+    if (waited < patience) return clocks_.now() + patience - waited;
     overdue(*settle(answered_up_to_));
   }
   return Time::max();
@@ -48,20 +48,20 @@ Time PassedPackets::take_overdue(Duration patience, Take overdue) {
 
 Time PassedPackets::take_released(Take released) {
   const bool has_news =
-      absl::erase_if(awaited_, [&](NodeId host) { return !is_worth_waiting_for(node_, host); }) > 0;
-  if (has_news || node_.now() >= review_at_) {
+      absl::erase_if(awaited_, [&](NodeId host) { return !is_worth_waiting_for(peers_, host); }) > 0;
+  if (has_news || clocks_.now() >= review_at_) {
     reviewed_up_to_ = 0;
     review_at_ = Time::max();
   }
   reviewed_up_to_ = std::max(reviewed_up_to_, passed_.first_id());
   for (size_t done = 0; Passed* passed = passed_.find(reviewed_up_to_); ++reviewed_up_to_) {
-    if (++done > kPassedPerTick) return node_.now();
+    if (++done > kPassedPerTick) return clocks_.now();
     if (passed->state != State::kHeld) continue;
-    if (is_worth_waiting_for(node_, passed->host)) {
+    if (is_worth_waiting_for(peers_, passed->host)) {
       awaited_.insert(passed->host);
       continue;
     }
-    if (!pace_.take(node_.now())) return pace_.opens_at() + 1ms;
+    if (!pace_.take(clocks_.now())) return pace_.opens_at() + 1ms;
     released(*settle(reviewed_up_to_));
   }
   reviewed_up_to_ = UINT64_MAX;
@@ -72,8 +72,8 @@ void PassedPackets::drop_old() {
   for (size_t done = 0; done < kPassedPerTick && passed_.first_id() < answered_up_to_;
        ++done, passed_.pop()) {
     if (passed_.front().state != State::kHeld) continue;
-    if (node_.now() - passed_.front().received < kMovedPacketLasts) return;
-    node_.counters.add(Counter::kDropNoRoute);
+    if (clocks_.now() - passed_.front().received < kMovedPacketLasts) return;
+    counters_.add(Counter::kDropNoRoute);
   }
   if (passed_.empty()) awaited_.clear();
 }

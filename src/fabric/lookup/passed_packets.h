@@ -5,7 +5,10 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
-#include "fabric/node.h"
+#include "fabric/base/counters.h"
+#include "fabric/peers/peers.h"
+#include "packet/parse.h"
+#include "table/pacing.h"
 #include "table/packet_queue.h"
 
 namespace ff {
@@ -26,7 +29,8 @@ class PassedPackets {
   using Passed = PacketQueue<About>::Entry;
   using Take = absl::FunctionRef<void(const Passed&)>;
 
-  explicit PassedPackets(Node& node) : node_(node) {}
+  PassedPackets(const Clocks& clocks, const Peers& peers, Counters& counters)
+      : clocks_(clocks), peers_(peers), counters_(counters) {}
 
   // Returns the id for answers to quote, or 0 if there is no room. With a `host`, the packet is held.
   uint64_t keep(const Packet& packet, Time received, NodeId host = NodeId::kNone);
@@ -35,6 +39,8 @@ class PassedPackets {
   // A packet's own answer counts, and not its tuple's route: a later packet may have been lost all the same.
   // Null if it was done with. It lasts until the next tick.
   const Passed* settle(uint64_t id);
+
+  void prefetch(uint64_t id) const { passed_.prefetch(id); }
 
   // Gives `overdue` those that have had no answer in `patience`, and `released` those whose host has returned
   // or can get no verdict. Returns when to call again.
@@ -49,7 +55,9 @@ class PassedPackets {
   Time take_released(Take released);
   void drop_old();
 
-  Node& node_;
+  const Clocks& clocks_;
+  const Peers& peers_;
+  Counters& counters_;
   PacketQueue<About> passed_{kMost, kMostBytes};
   absl::flat_hash_set<NodeId> awaited_;  // The hosts of the held packets.
   uint64_t answered_up_to_ = 0;

@@ -16,7 +16,7 @@ bool is_better_kept(const Node& node, const Case& open_case, const Peer& host) {
 
 bool Passing::has_case(const Key& key) const {
   // A host that has disowned one packet's numbers may own the next one's, so that is asked about by itself.
-  const Case* open_case = cases_.find(key.flow);
+  const Case* open_case = cases_.find(key);
   return open_case != nullptr && (open_case->follows_hints || !node_.peers.has_quorum());
 }
 

@@ -13,9 +13,9 @@ constexpr uint8_t kMostTries = 8;
 
 }  // namespace
 
-bool is_worth_waiting_for(const Node& node, NodeId host) {
-  const Health health = node.peers.health(host);
-  return health == Health::kDead || (health == Health::kSuspect && node.peers.has_quorum());
+bool is_worth_waiting_for(const Peers& peers, NodeId host) {
+  const Health health = peers.health(host);
+  return health == Health::kDead || (health == Health::kSuspect && peers.has_quorum());
 }
 
 // Only a stay at its ingress can end such a host's client, and that takes a case.
@@ -27,17 +27,16 @@ bool PendingResets::lacks_verdict(NodeId id) const {
 
 // 0 if there is none.
 uint64_t PendingResets::id_of(const Key& key, std::optional<uint32_t> ack) {
-  const auto place = ids_.find(tag_of(key));
-  if (place == ids_.end()) return 0;
-  const uint64_t id = first_id_ + static_cast<uint32_t>(place->second - first_id_);
-  const Client& client = *find(id);
-  return client.flow == key.flow && client.ack == ack.value_or(client.ack) ? id : 0;
+  const uint64_t id = newest_id(key);
+  const Client* client = find(id);
+  return client != nullptr && client->flow == key.flow && client->ack == ack.value_or(client->ack) ? id : 0;
 }
 
 uint64_t PendingResets::append(const Key& key, const Client& client) {
-  const uint64_t id = end_id();
+  if (const uint64_t older = newest_id(key)) ids_.erase(key.hash, older);
+  const uint64_t id = clients_.end_id();
   clients_.push_back(client);
-  ids_[tag_of(key)] = static_cast<uint32_t>(id);
+  ids_.add(key.hash, id);
   Host& host = hosts_[client.host];
   host.clients.push_back(id);
   host.health = std::max(host.health, Health::kSuspect);
@@ -48,7 +47,7 @@ uint64_t PendingResets::append(const Key& key, const Client& client) {
 NodeId PendingResets::see_again(const Key& key, uint32_t ack, Time seen_at, bool has_bytes) {
   const uint64_t id = id_of(key, ack);
   Client* client = find(id);
-  if (client == nullptr || !is_worth_waiting_for(node_, client->host) || lacks_verdict(client->host))
+  if (client == nullptr || !is_worth_waiting_for(node_.peers, client->host) || lacks_verdict(client->host))
     return NodeId::kNone;
   client->seen_at = std::max(client->seen_at, seen_at);
   switch (client->state) {
@@ -157,27 +156,28 @@ bool PendingResets::settle(uint64_t id, Client& client) {
 
 void PendingResets::follow_hosts() {
   for (auto& [id, host] : hosts_) {
-    const Health health = is_worth_waiting_for(node_, id) ? node_.peers.proven_health(id) : Health::kAlive;
+    const Health health =
+        is_worth_waiting_for(node_.peers, id) ? node_.peers.proven_health(id) : Health::kAlive;
     if (Peer* silent = health == Health::kSuspect ? node_.peers.find(id) : nullptr;
         silent != nullptr && take_turn_to_ask(node_, *silent))
       node_.transport.send(*silent, msg::Query{0, find(host.clients.back())->flow, msg::Asker::kHome});
     if (std::exchange(host.health, health) == health) continue;
-    if (health == Health::kDead) due_.insert(due_.end(), host.clients.begin(), host.clients.end());
+    if (health == Health::kDead) host.clients.each([this](uint64_t one) { due_.push_back(one); });
     if (health != Health::kAlive) continue;
-    for (const uint64_t one : host.clients) {
+    host.clients.each([this](uint64_t one) {
       Client& client = *find(one);
       const bool is_owed =
           client.state == State::kAsked || client.state == State::kProved || client.state == State::kVoid;
       client.state = is_owed ? State::kVoid : State::kDone;
       client.tries = 0;
-    }
+    });
   }
 }
 
 Time PendingResets::settle_due() {
   constexpr size_t kAhead = 8;
   for (; !due_.empty(); due_.pop_front()) {
-    if (due_.size() > kAhead) prefetch_lines(find(due_[kAhead]), 2);
+    if (const uint64_t* later = due_.find(due_.first_id() + kAhead)) clients_.prefetch(*later);
     Client* client = find(due_.front());
     if (client == nullptr || (client->state != State::kProved && client->state != State::kVoid)) continue;
     if (!pace_.take(node_.now())) return pace_.opens_at() + 1ms;
@@ -255,16 +255,15 @@ void PendingResets::drop_old() {
     Client& oldest = clients_.front();
     if (node_.now() - oldest.added_at < kClientKeptFor) return;
     if (oldest.state == State::kAsked) hand_to_lookup(oldest);
-    const auto place = ids_.find(tag_of(node_.hasher.key(oldest.flow)));
-    if (place->second == static_cast<uint32_t>(first_id_)) ids_.erase(place);
+    const Key key = node_.hasher.key(oldest.flow);
+    if (newest_id(key) == clients_.first_id()) ids_.erase(key.hash, clients_.first_id());
     const auto host = hosts_.find(oldest.host);
     host->second.clients.pop_front();
     if (host->second.clients.empty()) hosts_.erase(host);
     clients_.pop_front();
-    ++first_id_;
   }
   if (!clients_.empty()) return;
-  ids_.clear();
+  ids_ = {};
   homes_.clear();
 }
 
@@ -285,9 +284,11 @@ Time PendingResets::tick() {
 }
 
 void PendingResets::serialize(Archive& archive) {
-  archive(first_id_);
+  uint64_t first_id = clients_.first_id();
+  archive(first_id);
+  if (archive.loading()) clients_ = LongQueue<Client>(first_id);
   for (size_t index = 0, count = archive.count(clients_.size()); index < count; ++index) {
-    Client client = archive.loading() ? Client{} : clients_[index];
+    Client client = archive.loading() ? Client{} : *find(first_id + index);
     archive(client);
     if (client.state != State::kAsked) client.tries = 0;
     if (archive.loading()) append(node_.hasher.key(client.flow), client);

@@ -9,17 +9,17 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "fabric/cluster/seats.h"
 #include "fabric/lookup/lookup_limits.h"
 #include "table/long_queue.h"
+#include "table/serial_index.h"
 
 namespace ff {
 
 // With no quorum in sight there may be no verdict.
-bool is_worth_waiting_for(const Node& node, NodeId host);
+bool is_worth_waiting_for(const Peers& peers, NodeId host);
 
 class PendingResets {
  public:
@@ -47,10 +47,10 @@ class PendingResets {
   // Neither does one that has answered a probe with a RST.
   void on_closed(const msg::Closed& closed);
 
-  void prefetch(const Key& key) const {
-    if (!ids_.empty()) ids_.prefetch(tag_of(key));
-  }
-  void prefetch(const msg::Finding& finding) { __builtin_prefetch(find(finding.id)); }
+  // The second reads what the first loads.
+  void prefetch(const Key& key) const { ids_.prefetch(key.hash); }
+  void prefetch_client(const Key& key) const { clients_.prefetch(newest_id(key)); }
+  void prefetch(const msg::Finding& finding) const { clients_.prefetch(finding.id); }
   void on_finding(const Peer& home, const msg::Finding& finding);
   Time tick();
   void serialize(Archive& archive);
@@ -77,7 +77,7 @@ class PendingResets {
     }
   };
   struct Host {
-    std::deque<uint64_t> clients;
+    LongQueue<uint64_t> clients;
     Health health = Health::kSuspect;  // As last acted on. It counts as alive if it is not worth waiting for.
   };
   struct Progress {  // Of one home, on the awake clock.
@@ -86,9 +86,10 @@ class PendingResets {
     Time prodded_at{};
   };
 
-  static uint32_t tag_of(const Key& key) { return static_cast<uint32_t>(key.hash >> 16); }
-  uint64_t end_id() const { return first_id_ + clients_.size(); }
-  Client* find(uint64_t id) { return id - first_id_ < clients_.size() ? &clients_[id - first_id_] : nullptr; }
+  Client* find(uint64_t id) const { return clients_.find(id); }
+  uint64_t newest_id(const Key& key) const {
+    return ids_.find(key.hash, clients_.first_id(), [](uint64_t /*id*/) { return true; }).value_or(0);
+  }
   uint64_t id_of(const Key& key, std::optional<uint32_t> ack);
   uint64_t append(const Key& key, const Client& client);
   void ask(uint64_t id, Client& client, ShardId shard);
@@ -110,15 +111,13 @@ class PendingResets {
   const Seats& seats_;
   LookupLimits& limits_;
   std::function<void(const Sighting&)> look_up_;
-  LongQueue<Client> clients_;  // By id.
-  uint64_t first_id_ = node_.first_id;
-  // By a hash of the tuple, the low bits of the newest id. A clash costs a second question.
-  absl::flat_hash_map<uint32_t, uint32_t> ids_;
-  std::map<NodeId, Host> hosts_;
+  LongQueue<Client> clients_{node_.first_id};
+  SerialIndex ids_;  // The newest for each hash. A clash costs a second question.
+  boost::container::flat_map<NodeId, Host> hosts_;
   absl::flat_hash_map<NodeId, Progress> homes_;
   std::vector<std::pair<uint64_t, Time>> asked_;  // With the first question's time, on the awake clock.
   std::vector<uint64_t> probed_;
-  std::deque<uint64_t> due_;  // Their hosts are dead.
+  LongQueue<uint64_t> due_;  // Their hosts are dead.
   Time review_at_{};
   uint64_t failures_seen_ = 0;
   TokenBucket lookups_{100, 500};     // For questions that are overdue, whatever the reason.

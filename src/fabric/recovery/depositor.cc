@@ -172,12 +172,14 @@ void Depositor::survey_hosts() {
   const Membership& membership = *node_.peers.membership();
   std::vector<NodeId> silent;
   for (const Retirement& retirement : membership.retired) silent.push_back(retirement.host);
+  size_t hosts = silent.size();
   keepers_.clear();
   absl::erase_if(started_, [&](NodeId host) { return node_.peers.retired(host); });
   for (size_t step = 0; step < node_.settings.sites; ++step) {
     const bool keeps = keepers_.empty() && node_.settings.takes(Shortcut::kDeposits);
     for (const HostRecord& host : *membership.sites[(node_.self.site + step) % node_.settings.sites].hosts) {
       const NodeId id = host.node.id;
+      ++hosts;
       const bool alive = node_.peers.alive(id);
       if (alive && keeps) keepers_.push_back(id);
       if (alive && registered_at(id) <= node_.peers.site(host.node.site).view.covers) started_.insert(id);
@@ -192,6 +194,10 @@ void Depositor::survey_hosts() {
   if (!std::ranges::all_of(keepers_, is_relayed)) std::erase_if(keepers_, is_relayed);
   std::ranges::sort(silent);
   if (silent == *silent_) return;
+  // The deposits have their turn between two storms.
+  if (silent.size() > silent_->size() && node_.now() >= storm_ends_ + kAnswerDue &&
+      votes_.table().size() * (silent.size() - silent_->size()) >= node_.settings.storm_clients * hosts)
+    storm_ends_ = node_.now() + kAnswerDue;
   may_be_silent_.reset();
   for (const NodeId host : silent) may_be_silent_.set(hole_of(host));
   may_be_named_ |= may_be_silent_;
@@ -211,6 +217,15 @@ bool Depositor::covers_live_host(const Deposit& deposit) const {
   });
 }
 
+// Resets and newcomers have deadlines, and so come first. But only while the ledger has the votes, and the
+// seat's next holder could do without them too, by copying the other homes. A withdrawal never waits.
+bool Depositor::may_wait(ShardId shard) const {
+  return node_.now() < storm_ends_ && !leave_by_ && node_.settings.takes(Shortcut::kLateDeposits) &&
+         log_.can_lend(shard, seats_.config(shard).seats[node_.self.site].since) &&
+         seats_.live_voters(shard).size() > seats_.panel(shard).witnesses() + 1 &&
+         std::ranges::none_of(deposits_[shard], std::bind_front(&Depositor::covers_live_host, this));
+}
+
 void Depositor::review(ShardId shard) {
   std::vector<Deposit>& deposits = deposits_[shard];
   // They are its successor's now, and no later holder will trust them.
@@ -218,6 +233,10 @@ void Depositor::review(ShardId shard) {
   take_on_inherited(shard);
   has_deposits_ |= !deposits.empty();
   if (!transfers_.has_votes_for(shard, *silent_)) return;
+  if (may_wait(shard)) {
+    next_lap_ = std::min(next_lap_, storm_ends_);
+    return;
+  }
   // One of an earlier tenure counts only for the holder of this one.
   const Revision since = seats_.config(shard).seats[node_.self.site].since;
   std::erase_if(deposits, [&](const Deposit& deposit) {
@@ -285,7 +304,8 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
   };
   if (!hosts.empty()) {
     work += votes_.table().size(shard) / kScansPerEntry;
-    votes_.table().select(shard, [&](const Vote& vote) { return may_be_silent_[hole_of(vote.host)]; }, add);
+    votes_.table().select(
+        shard, [&](const Vote& vote) { return may_be_silent_[hole_of(vote.host)]; }, add);
   }
   page.last = UINT32_MAX;
   send_page();

@@ -18,11 +18,13 @@ namespace ff {
 
 class Depositor {
  public:
-  Depositor(Node& node, const Seats& seats, const Transfers& transfers, Votes& votes, Bookmark& bookmark)
+  Depositor(Node& node, const Seats& seats, const Transfers& transfers, Votes& votes, const VoteLog& log,
+            Bookmark& bookmark)
       : node_(node),
         seats_(seats),
         transfers_(transfers),
         votes_(votes),
+        log_(log),
         bookmark_(bookmark),
         deposits_(node.settings.shards) {}
 
@@ -72,6 +74,7 @@ class Depositor {
   void survey_hosts();
   Revision held_at(ShardId shard) const;
   bool covers_live_host(const Deposit& deposit) const;
+  bool may_wait(ShardId shard) const;
   bool is_kept(ShardId shard) const;
   void take_on_inherited(ShardId shard);
   void note_keepers(ShardId shard);
@@ -82,6 +85,7 @@ class Depositor {
   const Seats& seats_;
   const Transfers& transfers_;
   Votes& votes_;
+  const VoteLog& log_;
   Bookmark& bookmark_;
   const Hosts none_ = std::make_shared<std::vector<NodeId>>();
   std::optional<Time> leave_by_;
@@ -103,6 +107,7 @@ class Depositor {
   size_t next_shard_ = deposits_.size();  // Of the lap that is under way.
   Time next_lap_ = Time::max();
   Time rest_until_{};
+  Time storm_ends_{};
   TokenBucket allowance_{kCopiedPerSecond, kCopiedPerSecond / 1000};
 };
 

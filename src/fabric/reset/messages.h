@@ -21,7 +21,8 @@ struct Witness {
   NodeId host;
   Revision epoch;
   uint32_t ack;
-  NodeId owner;  // The forwarder that will reset the client.
+  NodeId owner;     // The forwarder that will reset the client.
+  SiteSet counter;  // The site whose home counts that, if any.
 };
 struct Witnessed {
   uint64_t id;

@@ -1,6 +1,6 @@
 #include "fabric/reset/prober.h"
 
-#include "hashing/mix.h"
+#include "fabric/lookup/minders.h"
 
 namespace ff {
 namespace {
@@ -124,15 +124,8 @@ void Prober::begin_rebuilt_passes() {
     passes_.emplace(now, Pass{hosts, shard, now, now - kDoubtIsDeathAfter, now});
 }
 
-// This home's place among the shard's live ones, in an order that is shuffled for each shard. Homes that
-// disagree about a third still agree about each other. One that is catching up may lack the votes.
 size_t Prober::rank(ShardId shard) const {
-  const auto turn = [&](SiteId site) {
-    const bool behind = node_.peers.site(site).view.settled == Revision::kNone;
-    return std::pair(behind, remix(uint64_t{shard} * kMaxSites + site));
-  };
-  return home_.seats().live_voters(shard).count(
-      [&](SiteId site) { return turn(site) < turn(node_.self.site); });
+  return Minders(node_.peers, home_.seats(), shard).place_of(node_.self.site);
 }
 
 // An answer that the router gives to an ingress that has just failed costs the client's next one too.

@@ -1,7 +1,6 @@
 #include "fabric/reset/witnesses.h"
 
 #include "fabric/base/invariant.h"
-#include "fabric/lookup/counted_resets.h"
 
 namespace ff {
 namespace {
@@ -61,40 +60,53 @@ bool Witnesses::look_after(const Key& key, NodeId host, uint32_t ack, Time seen_
          resets.add(key, {key.flow, ack, host, seen_at});
 }
 
+// A storm's first questions go only to the minders, for as long as the farthest can answer before the
+// verdict. Any others go to every voter that may be there.
+SiteSet Witnesses::whom_to_ask(const msg::Lost& lost, ShardId shard, const Minders& minders) const {
+  const Seats& seats = home_.seats();
+  const Panel panel = seats.panel(shard);
+  const Peer* host = node_.peers.find(lost.host);
+  if (copies_ >= node_.settings.storm_clients && node_.settings.takes(Shortcut::kFewWitnesses) &&
+      lost.tries == 1 && host != nullptr &&
+      node_.peers.trouble(*host) + 2 * kLongestTrip < kTroubleAtVerdict) {
+    if (const SiteSet few = minders.first(panel.witnesses()); few.size() == panel.witnesses()) return few;
+  }
+  return panel.voters.where([&](SiteId site) {
+    const Health health = seats.health(shard, site);
+    return health == Health::kAlive || (health == Health::kSuspect && node_.peers.site_alive(site));
+  });
+}
+
 void Witnesses::on_lost(Peer& owner, const msg::Lost& lost) {
   const Key key = node_.hasher.key(lost.flow);
   Seats& seats = home_.seats();
   const msg::Finding unproved{lost.id, lost.tries};
-  const bool is_witness = seats.votes(key.shard) && home_.is_witness(key.shard);
-  const Quorum panel = seats.panel(key.shard);
-  SiteSet skipped;
-  for (SiteId site = 0; site < node_.settings.sites; ++site) {
-    const bool is_gone = !seats.alive(key.shard, site) &&
-                         (!node_.peers.site_alive(site) || seats.health(key.shard, site) == Health::kDead);
-    skipped.set(site, is_gone);
-  }
-  const size_t voters = seats.panel(key.shard).voters.count([&](SiteId site) { return !skipped.has(site); });
-  if (!lost.flow.is_tcp() || questions_.size() >= kMostEntries || voters < panel.witnesses())
+  const Panel panel = seats.panel(key.shard);
+  const Minders minders(node_.peers, seats, key.shard);
+  SiteSet asked = whom_to_ask(lost, key.shard, minders);
+  if (!lost.flow.is_tcp() || questions_.size() >= kMostEntries || asked.size() < panel.witnesses())
     return node_.transport.send(owner, unproved);
 
-  const msg::Witness witness{first_id_ + questions_.size(), key.flow, lost.host,
-                             seats.epoch(key.shard),        lost.ack, owner.info.id};
-  Question& question = questions_.emplace_back(Question{unproved, node_.now(), owner.info.id, {}, {}, panel});
-  if (is_witness) count(question, node_.self.site, testify(key, witness));
+  const msg::Witness witness{questions_.end_id(),    key.flow, lost.host,
+                             seats.epoch(key.shard), lost.ack, owner.info.id,
+                             minders.first(1)};
+  Question& question = questions_.push_back({unproved, node_.now(), owner.info.id, {}, {}, panel});
+  if (seats.votes(key.shard) && home_.is_witness(key.shard))
+    count(question, node_.self.site, testify(key, witness, /*minds=*/asked.has(node_.self.site)));
   if (question.owner == NodeId::kNone) return;
-  if (seats.mine(key.shard)) skipped.add(node_.self.site);
+  if (seats.mine(key.shard)) asked.remove(node_.self.site);
   node_.counters.add(Counter::kLookupWitnesses);
-  seats.send_to_panel(key.shard, witness, skipped);
+  seats.send(key.shard, witness, ~asked);
 }
 
 void Witnesses::on_witness(Peer& home, const msg::Witness& witness) {
   const Key key = node_.hasher.key(witness.flow);
-  const msg::Witnessed answer = testify(key, witness);
+  const msg::Witnessed answer = testify(key, witness, /*minds=*/true);
   if (home_.seats().agree(home, key.shard, witness.epoch) && home_.is_witness(key.shard))
     node_.transport.send(home, answer);
 }
 
-msg::Witnessed Witnesses::testify(const Key& key, const msg::Witness& witness) {
+msg::Witnessed Witnesses::testify(const Key& key, const msg::Witness& witness, bool minds) {
   msg::Witnessed answer{witness.id};
   Vote* own = nullptr;
   home_.votes().table().each(key, [&](Vote& vote) {
@@ -103,9 +115,8 @@ msg::Witnessed Witnesses::testify(const Key& key, const msg::Witness& witness) {
   });
   if (own == nullptr) return answer;
   answer.isns = own->isns();
-  if (Host* host = keeper_for(witness.host, witness.owner)) {
-    const bool counts =
-        !answer.rival && !own->counted && counting_home(node_, home_.seats(), key.shard) == node_.self.id;
+  if (Host* host = minds ? keeper_for(witness.host, witness.owner) : nullptr) {
+    const bool counts = !answer.rival && !own->counted && witness.counter.has(node_.self.site);
     host->witnessed.push_back({key.flow, counts, witness.ack, witness.owner, node_.now()});
     host->uncounted += counts ? 1 : 0;
     own->counted |= counts;
@@ -116,7 +127,7 @@ msg::Witnessed Witnesses::testify(const Key& key, const msg::Witness& witness) {
 }
 
 void Witnesses::on_witnessed(const Peer& home, const msg::Witnessed& witnessed) {
-  Question* question = find(witnessed.id);
+  Question* question = questions_.find(witnessed.id);
   if (question != nullptr && question->owner != NodeId::kNone) count(*question, home.info.site, witnessed);
 }
 
@@ -145,9 +156,8 @@ void Witnesses::on_brief(const Peer& ingress, const msg::Brief& brief) {
 Witnesses::Host* Witnesses::keeper_for(NodeId host, NodeId owner) {
   if (copies_ >= kMostEntries || node_.peers.alive(host)) return nullptr;
   ++copies_;
-  Host& silent = hosts_[host];
-  silent.owners.insert(owner);
-  return &silent;
+  owners_.insert(owner);
+  return &hosts_[host];
 }
 
 void Witnesses::take_over(NodeId host, const Copy& copy) {
@@ -161,16 +171,17 @@ void Witnesses::take_over(NodeId host, const Copy& copy) {
 }
 
 void Witnesses::take_over_from_failed() {
+  if (absl::erase_if(owners_, [&](NodeId owner) { return !node_.peers.alive(owner); }) == 0) return;
   for (auto& [id, host] : hosts_) {
-    if (absl::erase_if(host.owners, [&](NodeId owner) { return !node_.peers.alive(owner); }) == 0) continue;
     for (LongQueue<Copy>* copies : {&host.witnessed, &host.briefed}) {
-      const auto taken = std::ranges::remove_if(*copies, [&, host_id = id](const Copy& copy) {
-        if (node_.peers.alive(copy.owner)) return false;
-        take_over(host_id, copy);
-        return true;
-      });
-      copies_ -= taken.size();
-      copies->erase(taken.begin(), taken.end());
+      for (size_t left = copies->size(); left > 0; --left, copies->pop_front()) {
+        if (const Copy& copy = copies->front(); node_.peers.alive(copy.owner)) {
+          copies->push_back(copy);
+        } else {
+          --copies_;
+          take_over(id, copy);
+        }
+      }
     }
   }
 }
@@ -187,7 +198,7 @@ void Witnesses::forget(const Key& key, Vote& vote) {
 }
 
 bool Witnesses::drop_old(NodeId id, Host& host, LongQueue<Copy>& copies, Duration kept_for) {
-  const bool gives_up = !is_worth_waiting_for(node_, id);
+  const bool gives_up = !is_worth_waiting_for(node_.peers, id);
   for (; !copies.empty(); --copies_, copies.pop_front()) {
     const Copy& copy = copies.front();
     // One that came with no quorum in sight is of a case, which goes on without.
@@ -204,12 +215,15 @@ bool Witnesses::drop_old(NodeId id, Host& host, LongQueue<Copy>& copies, Duratio
 
 Time Witnesses::tick() {
   const Time now = node_.now();
-  for (; !questions_.empty(); questions_.pop_front(), ++first_id_) {
+  for (; !questions_.empty(); questions_.pop_front()) {
     if (questions_.front().owner != NodeId::kNone && now - questions_.front().at < kClientKeptFor) break;
   }
-  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) take_over_from_failed();
+  const bool has_news = std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes();
+  if (has_news) take_over_from_failed();
   if (node_.peers.has_quorum()) quorum_seen_at_ = now;
-  Time due = Time::max();
+  if (hosts_.empty()) return Time::max();
+  if (!has_news && now < review_at_) return review_at_;
+  review_at_ = now + kBeat / 2;
   for (auto& [id, host] : hosts_) {
     if (node_.peers.health(id) == Health::kDead) {
       node_.counters.add(Counter::kResetDead, std::exchange(host.uncounted, 0));
@@ -218,14 +232,24 @@ Time Witnesses::tick() {
     }
     const Duration kept_for = now - host.undecided_at > kFailureKnownWithin ? kAnswerDue : kNumberCopiedFor;
     if (!drop_old(id, host, host.witnessed, kept_for) || !drop_old(id, host, host.briefed, kAnswerDue))
-      due = pace_.opens_at() + 1ms;
+      review_at_ = pace_.opens_at() + 1ms;
   }
-  std::erase_if(hosts_, [&](const auto& one) {
+  const auto done = std::remove_if(hosts_.begin(), hosts_.end(), [&](const auto& one) {
     const auto& [id, host] = one;
     return host.witnessed.empty() && host.briefed.empty() && (host.uncounted == 0 || node_.peers.alive(id));
   });
+  hosts_.erase(done, hosts_.end());
   invariant(!hosts_.empty() || copies_ == 0, "no client waits, so none is counted");
-  return due;
+  return review_at_;
+}
+
+void Witnesses::serialize(Archive& archive) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, host] : hosts_) ids.push_back(id);
+  std::vector<NodeId> owners(owners_.begin(), owners_.end());
+  archive(questions_, ids, owners, copies_, changes_seen_);
+  owners_.insert(owners.begin(), owners.end());
+  for (const NodeId id : ids) archive(hosts_[id]);
 }
 
 }  // namespace ff

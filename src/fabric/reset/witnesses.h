@@ -6,10 +6,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "fabric/connection/moved_packets.h"
 #include "fabric/lookup/lookups.h"
+#include "fabric/lookup/minders.h"
 
 namespace ff {
 
@@ -21,7 +22,7 @@ class Witnesses {
   bool take(const msg::Moved& moved);
   void on_lost(Peer& owner, const msg::Lost& lost);
   void on_witness(Peer& home, const msg::Witness& witness);
-  void prefetch(const msg::Witnessed& witnessed) { __builtin_prefetch(find(witnessed.id)); }
+  void prefetch(const msg::Witnessed& witnessed) const { questions_.prefetch(witnessed.id); }
   void on_witnessed(const Peer& home, const msg::Witnessed& witnessed);
   void on_closed(const msg::Closed& closed);
   void on_brief(const Peer& ingress, const msg::Brief& brief);
@@ -29,7 +30,7 @@ class Witnesses {
   uint32_t forgotten(ShardId shard) const { return forgotten_[shard]; }
   bool answers_are_late() const { return lookups_.has_backlog(); }
   Time tick();
-  void serialize(Archive& archive) { archive(questions_, first_id_, hosts_, copies_, changes_seen_); }
+  void serialize(Archive& archive);
 
  private:
   struct Question {
@@ -51,25 +52,15 @@ class Witnesses {
   };
   struct Host {
     LongQueue<Copy> witnessed;
-    LongQueue<Copy> briefed;             // Those are of cases, which end sooner.
-    absl::flat_hash_set<NodeId> owners;  // Of the copies, which are too many to search at each change.
-    uint64_t uncounted = 0;              // The resets that its verdict will bring, if this home counts them.
-    Time undecided_at{};                 // When it last had no verdict.
-
-    void serialize(Archive& archive) {
-      archive(witnessed, briefed, uncounted, undecided_at);
-      for (const auto* copies : {&witnessed, &briefed}) {
-        for (const Copy& copy : *copies) owners.insert(copy.owner);
-      }
-    }
+    LongQueue<Copy> briefed;  // Those are of cases, which end sooner.
+    uint64_t uncounted = 0;   // The resets that its verdict will bring, if this home counts them.
+    Time undecided_at{};      // When it last had no verdict.
   };
 
-  Question* find(uint64_t id) {
-    return id - first_id_ < questions_.size() ? &questions_[id - first_id_] : nullptr;
-  }
+  SiteSet whom_to_ask(const msg::Lost& lost, ShardId shard, const Minders& minders) const;
   Vote* sole_vote(const Key& key) const;
   bool look_after(const Key& key, NodeId host, uint32_t ack, Time seen_at);
-  msg::Witnessed testify(const Key& key, const msg::Witness& witness);
+  msg::Witnessed testify(const Key& key, const msg::Witness& witness, bool minds);
   void count(Question& question, SiteId site, const msg::Witnessed& witnessed);
   // Null if no copy can be kept for it.
   Host* keeper_for(NodeId host, NodeId owner);
@@ -83,13 +74,14 @@ class Witnesses {
   Node& node_;
   Home& home_;
   Lookups& lookups_;
-  LongQueue<Question> questions_;  // By id.
-  uint64_t first_id_ = node_.first_id;
-  std::map<NodeId, Host> hosts_;
+  LongQueue<Question> questions_{node_.first_id};
+  boost::container::flat_map<NodeId, Host> hosts_;
+  absl::flat_hash_set<NodeId> owners_;  // Of the copies, which are too many to search at each change.
   std::vector<uint32_t> forgotten_ = std::vector<uint32_t>(node_.settings.shards);
   size_t copies_ = 0;
   uint64_t changes_seen_ = 0;
   Time quorum_seen_at_{};
+  Time review_at_{};
   TokenBucket pace_{400'000, 1'000};  // So that the work of a host's return does not hold up packets.
 };
 
