@@ -52,6 +52,7 @@ int64_t BusyFabric::spend(Core& core, const std::function<void()>& step) {
     msg::read_all(std::get<Opened>(sealer_.open(sent.bytes)).body, [&](const auto& message) {
       ++work;
       if constexpr (requires { message.entries; }) work += std::ssize(message.entries);
+      if constexpr (requires { message.may_be_old, message.more; }) work += std::popcount(message.more);
     });
   }
   core.work_left -= work;

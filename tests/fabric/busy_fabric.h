@@ -12,7 +12,7 @@ namespace ff {
 
 class BusyFabric {
  public:
-  // A forwarder does this much work in a millisecond. Each message, listed vote and packet is one unit.
+  // A forwarder does this much work in a millisecond. Each message, grant, listed vote and packet is a unit.
   static constexpr int64_t kWorkPerMs = 200;
 
   struct Outcome {

@@ -19,6 +19,7 @@ std::multiset<Owned> fields_of(VoteList votes) {
   std::multiset<Owned> all;
   for (msg::Listed& vote : votes) {
     std::ranges::sort(vote.earlier_isns);
+    vote.lasts_s = std::min<uint8_t>(vote.lasts_s, 1);  // Each way rounds it up: see tombstones_test.cc.
     Writer writer;
     writer.put(vote);
     all.emplace(writer.bytes().begin(), writer.bytes().end());
@@ -88,7 +89,8 @@ class CarriedVotes : public testing::TestWithParam<uint32_t> {
       } else if (step < 6) {
         votes.set_route(key, {host, HoldId{1 + below(UINT32_MAX)}}, {flow.is_tcp(), isn, below(UINT32_MAX)});
       } else {
-        step == 6 ? votes.finish(key, host, isn) : void(votes.release(key, host, ballot));
+        const msg::Seal seal{static_cast<uint8_t>(below(2) * (10 + below(12))), ballot};
+        step == 6 ? votes.finish(key, host, isn, seal) : votes.release(key, host, ballot);
       }
     }
   }
@@ -99,7 +101,11 @@ class CarriedVotes : public testing::TestWithParam<uint32_t> {
       votes.table().select(
           shard, [](const Vote&) { return true; },
           [&](const auto& flow, const Vote& vote) { all.push_back(votes.listed(flow.unpack(), vote)); });
+      votes.list_tombstones(
+          shard, [](NodeId) { return true; },
+          [&](const msg::Listed& tombstone) { all.push_back(tombstone); });
     }
+    EXPECT_GT(std::ranges::count_if(all, &msg::Listed::lasts_s), 100);
     return all;
   }
 
@@ -138,14 +144,15 @@ TEST_P(CarriedVotes, ByPages) {
   for (const ShardId shard : shards())
     home.on_copy(peer(2), {1U + shard, shard, home.seats().epoch(shard), 0, UINT32_MAX});
   VoteList found;
-  const size_t pages = run_and_read<msg::Page>(
-      [&](const msg::Page& page) { found.insert(found.end(), page.entries.begin(), page.entries.end()); });
+  Votes merged(node.hasher, node.clocks, 1);
+  const size_t pages = run_and_read<msg::Page>([&](const msg::Page& page) {
+    found.insert(found.end(), page.entries.begin(), page.entries.end());
+    for (const msg::Listed& vote : page.entries) merged.merge(key_of(node.hasher, page.shard, vote), vote);
+  });
   EXPECT_GT(pages, 5 * fabric.settings.shards);
   expect_same_votes(found, all_of(home.votes()));
 
   // A merge may drop a route that a rival's has outdated, but nothing that a later round is judged by.
-  Votes merged(node.hasher, node.clocks, 1);
-  for (const msg::Listed& vote : found) merged.merge(node.hasher.key(vote.flow), vote);
   const auto grants_of = [](VoteList votes) {
     for (msg::Listed& vote : votes) {
       vote = {.flow = vote.flow,
@@ -154,7 +161,8 @@ TEST_P(CarriedVotes, ByPages) {
               .has_isn = vote.has_isn,
               .isn = vote.isn,
               .any_isn = vote.any_isn,
-              .earlier_isns = vote.earlier_isns};
+              .earlier_isns = vote.earlier_isns,
+              .lasts_s = vote.lasts_s};
     }
     return votes;
   };
@@ -200,6 +208,11 @@ TEST_P(CarriedVotes, ByTheLedger) {
   VoteList found;
   for (const ShardId shard : shards())
     std::ranges::copy(ledger.read(shard).value(), std::back_inserter(found));
+  // A tombstone is written again for each new vote of its tuple.
+  std::set<std::multiset<Owned>> seen;
+  std::erase_if(found, [&](const msg::Listed& vote) {
+    return vote.lasts_s != 0 && !seen.insert(fields_of({vote})).second;
+  });
   expect_same_votes(found, wanted);
 }
 

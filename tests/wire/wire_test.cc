@@ -56,8 +56,8 @@ TEST(Codec, EachSeriesOfIdsIsWrittenAgainstItself) {
   }
   constexpr uint8_t kGrant = boost::mp11::mp_find<msg::All, msg::Grant>::value;
   constexpr uint8_t kVouch = boost::mp11::mp_find<msg::All, msg::Vouch>::value;
-  const std::vector<uint8_t> expected{kGrant, 0xd0,   15, 0, kVouch, 6, 0x80, 1,
-                                      0,      kGrant, 2,  0, kVouch, 6, 1,    0};
+  const std::vector<uint8_t> expected{kGrant, 0xd0,   15, 0, 0, kVouch, 6, 0x80, 1, 0,
+                                      0,      kGrant, 2,  0, 0, kVouch, 6, 1,    0, 0};
   EXPECT_TRUE(std::ranges::equal(writer.bytes(), expected));
 }
 

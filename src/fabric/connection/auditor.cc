@@ -15,6 +15,7 @@ constexpr size_t kSmallTable = 1024;
 constexpr uint32_t kLapsPerCalmScan = 8;
 constexpr size_t kTinyShard = 16;
 constexpr size_t kScansPerRedating = 16;
+constexpr size_t kTombstonesLikeAVote = 4;
 
 // A vote's rounds are kMargin old when it is redated. The difference allows for a clock that lags, and the
 // new ballot is yet below its host's floor.
@@ -79,9 +80,19 @@ bool Auditor::may_go(const Flow& flow, NodeId host) const {
 }
 
 Time Auditor::tick() {
-  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures())
+  if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures()) {
     busy_until_ = node_.now() + kAnswerDue;
-  return sweeper_.run(node_.now(), [this](ShardId shard) { return node_.load.weigh(audit(shard)); });
+    ++news_;
+  }
+  // Votes care only whether their hosts have failed or come back, and not for weights or drains.
+  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) {
+    size_t silent = 0;
+    node_.peers.each([&](const Peer& peer) { silent += peer.is_host && !node_.peers.alive(peer) ? 1 : 0; });
+    news_ += std::exchange(silent_hosts_, silent) != silent ? 1 : 0;
+  }
+  return sweeper_.run(node_.now(), [this](ShardId shard) {
+    return node_.load.weigh(votes_.sweep_tombstones(shard) / kTombstonesLikeAVote + audit(shard));
+  });
 }
 
 // How many laps a scan in this one stands for, or 0 if the shard needs none.
@@ -90,12 +101,11 @@ uint32_t Auditor::take_turns(ShardId shard, uint32_t turn) {
   ++last.laps_ago;
   // The seconds after a failure are the busiest, and only a full table needs its news at once.
   const bool news_can_wait = node_.now() < busy_until_ && !votes_.nearly_full();
-  const bool is_calm =
-      votes_.begin_lap(shard) && (last.peer_changes == node_.peers.changes() || news_can_wait);
+  const bool is_calm = votes_.begin_lap(shard) && (last.news == news_ || news_can_wait);
   if (is_calm && !last_holds_.has_news() && votes_.table().size(shard) > kTinyShard &&
       turn % kLapsPerCalmScan != 0)
     return 0;
-  return std::exchange(last, {node_.peers.changes()}).laps_ago;
+  return std::exchange(last, {news_}).laps_ago;
 }
 
 // A vote is marked at one turn, and redated at the next if it still has the mark. Only with a quorum and its

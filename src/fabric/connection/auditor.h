@@ -25,7 +25,7 @@ class Auditor {
 
  private:
   struct Scan {
-    uint64_t peer_changes = 0;
+    uint64_t news = 0;
     uint32_t laps_ago = 0;
   };
 
@@ -49,6 +49,9 @@ class Auditor {
   const LastHolds& last_holds_;
   Sweeper sweeper_;
   uint64_t failures_seen_ = 0;
+  uint64_t changes_seen_ = 0;
+  size_t silent_hosts_ = 0;
+  uint64_t news_ = 1;  // Rises when every shard needs a scan.
   Time busy_until_{};
   std::vector<Scan> scans_{node_.settings.shards};  // The last of each shard.
   // These times are on the awake clock.

@@ -48,21 +48,27 @@ void Collector::on_offer(Peer& from, const msg::Offer& offer) {
 }
 
 void Collector::on_vouch(Peer& from, const msg::Vouch& vouch) {
-  const std::optional<uint64_t> serial = find_or_begin(vouch.runner, vouch.round);
-  if (!serial) return;
-  Collection& collection = collections_[*serial];
+  msg::each_round(vouch.round, vouch.more, [&](uint64_t round) {
+    if (const auto serial = find_or_begin(vouch.runner, round))
+      note_grant(*serial, from.info.site, vouch.may_be_old);
+  });
+}
+
+void Collector::note_grant(uint64_t serial, SiteId site, bool may_be_old) {
+  Collection& collection = collections_[serial];
   // The runner's own vote left with the offer. If its site is held up, so slow a handshake is better not had.
   const bool held_up = collection.granted.empty() && node_.now() > collection.began + kLongestVoteDelay;
   if (held_up && !node_.load.lately_behind()) collection.needed = 0;
-  collection.granted.add(from.info.site);
-  collection.may_be_old |= vouch.may_be_old;
-  count(*serial);
+  collection.granted.add(site);
+  collection.may_be_old |= may_be_old;
+  count(serial);
 }
 
 void Collector::count(uint64_t serial) {
   Collection& collection = collections_[serial];
   const size_t grants = collection.granted.size();
   if (collection.needed != 0 && grants >= collection.needed) {
+    invariant(2 * grants > collection.voters, "a packet is admitted by a majority");
     collection.needed = 0;
     prefetch_object(offered_[serial]);
     granted_.push_back(serial);

@@ -50,6 +50,7 @@ class Collector {
   }
   // The collection's serial, unless there is no room.
   std::optional<uint64_t> find_or_begin(NodeId runner, uint64_t round);
+  void note_grant(uint64_t serial, SiteId site, bool may_be_old);
   void count(uint64_t serial);
   void close(uint64_t serial);
 

@@ -59,7 +59,9 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
   const bool is_copy = !is_new && key.flow.is_tcp() && has_come_before(admit, *hold);
-  if (!is_new && repeats_request(*hold, packet, is_copy)) {
+  const bool is_buried = !is_new && hold->is_sealed() && packet.seq == hold->isn &&
+                         admit.ballot <= seal_of(*hold, node_.clocks).ballot;
+  if (is_buried || (!is_new && repeats_request(*hold, packet, is_copy))) {
     hold->on_lookup(to_seconds(node_.now()));
     return node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   }

@@ -81,7 +81,9 @@ void GateExpiry::visit_due() {
   }
   for (Hold* hold : ended_) {
     if (hold->id == HoldId::kNone) continue;
-    hold->is_at_closed_port() || node_.rules.blocks(hold->flow) ? let_go_early(*hold) : let_go(*hold);
+    const bool has_routes = hold->is_sealed() && hold->heard_at + kAfterLastPacket > hold->keep_until;
+    has_routes || hold->is_at_closed_port() || node_.rules.blocks(hold->flow) ? let_go_early(*hold)
+                                                                              : let_go(*hold);
   }
   due_.clear();
   ended_.clear();
@@ -223,8 +225,9 @@ void GateExpiry::erase(const Key& key, Hold& hold) {
 
 void GateExpiry::let_go(Hold& hold) {
   const Key key = node_.hasher.key(hold.flow);
+  const bool has_votes = !hold.is_sealed();
   erase(key, hold);
-  homes_.release(key);
+  if (has_votes) homes_.release(key);
 }
 
 void GateExpiry::let_go_early(Hold& hold) {

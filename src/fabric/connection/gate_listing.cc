@@ -1,6 +1,7 @@
 #include "fabric/connection/gate_listing.h"
 
 #include "fabric/connection/home_notices.h"
+#include "fabric/tables/tombstones.h"
 
 namespace ff {
 namespace {
@@ -36,6 +37,9 @@ void GateListing::on_query(Peer& from, const msg::Query& query) {
     if (query.asker != msg::Asker::kHome && !is_blocked_udp) hold->on_lookup(to_seconds(node_.now()));
     node_.transport.send(
         from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns(), hold->is_quiet_udp()});
+    if (hold->is_sealed())  // No release will follow.
+      node_.transport.send(
+          from, msg::Finished{query.flow, node_.self.id, hold->isn, false, seal_of(*hold, node_.clocks)});
     return;
   }
   if (may_deny && bars_.heed(from, query.flow, query.bar_ms)) {
@@ -79,6 +83,9 @@ bool GateListing::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
   const Ballot above_every_release = std::max(floor(), yields_.highest()) + 1ms;
   const Seconds now = to_seconds(node_.now());
   table_.scan(copy.shard, [&](Hold& hold) {
+    if (const msg::Seal seal = seal_of(hold, node_.clocks); seal.lasts_s != 0 && !hint)
+      return entries.push_back(
+          Print::of(node_.hasher.key(hold.flow)).listed(node_.self.id, hold.isn, seal.lasts_s));
     // A startup forwarder tunnels by these routes. It asks again and again, and must keep no ended hold
     // alive.
     const bool gives_route = !hint || !hold.ended(now + kAfterLastPacket + Seconds{1});

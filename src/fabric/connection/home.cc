@@ -48,8 +48,9 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
   overflowed_ |= !outcome.granted && outcome.rival == NodeId::kNone;
   if (outcome.rival != NodeId::kNone) {
     // A rival is one at any epoch. If its release was lost, that comes again now, and the next try wins.
-    const Vote& rival = *votes_.find(key, outcome.rival);
-    const bool is_racing = rival.hold == HoldId::kNone && node_.clocks.ballot() < rival.ballot() + kDeadline;
+    const Vote* rival = votes_.find(key, outcome.rival);
+    const bool is_racing = rival != nullptr && rival->hold == HoldId::kNone &&
+                           node_.clocks.ballot() < rival->ballot() + kDeadline;
     node_.transport.send(from, msg::Deny{propose.id, outcome.rival, propose.overrides, is_racing});
     return node_.transport.send(outcome.rival, msg::Query{0, key.flow});
   }
@@ -94,6 +95,7 @@ void Home::answer_early_proposals() {
       on_propose(*runner, early.propose);
     return !transfers_.in_progress(early.shard) || runner != nullptr;
   });
+  grants_.send();
 }
 
 void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool may_be_old) {
@@ -101,12 +103,9 @@ void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool 
   invariant(seats_.votes(shard) && may_vote && propose.epoch == seats_.epoch(shard),
             "a grant is a well informed voter's, at its own epoch");
   depositor_.note_grant();
-  node_.transport.send(runner, msg::Grant{propose.id, may_be_old});
-  if (!propose.collectors.empty()) {
-    const SiteId site = propose.collectors.lowest();
-    if (site < node_.settings.sites)
-      node_.transport.send(seats_.holder(shard, site), msg::Vouch{runner.info.id, propose.id, may_be_old});
-  }
+  const bool is_collected = !propose.collectors.empty() && propose.collectors.lowest() < node_.settings.sites;
+  grants_.add(runner.info.id, propose.id, may_be_old,
+              is_collected ? seats_.holder(shard, propose.collectors.lowest()) : NodeId::kNone);
   stamp(runner, propose.ballot);
 }
 
@@ -148,7 +147,8 @@ void Home::on_routed(Peer& from, const msg::Routed& routed) {
 void Home::on_finished(const msg::Finished& finished) {
   const Key key = node_.hasher.key(finished.flow);
   spread(key.shard, finished.host, finished);
-  votes_.finish(key, finished.host, finished.isn);
+  if (votes_.finish(key, finished.host, finished.isn, finished.seal))
+    node_.counters.add(Counter::kVoteReleased);
 }
 
 void Home::on_half_open(const msg::HalfOpen& news) {
@@ -160,10 +160,12 @@ void Home::on_half_open(const msg::HalfOpen& news) {
 // Pages come in the table's own order, so in a small table they would all crowd into its first slots. The
 // first page's share of the range tells how many entries will follow.
 void Home::make_room_for_shard(const msg::Page& page) {
-  if (page.first != 0 || page.entries.empty()) return;
-  const size_t expected = std::min((page.entries.size() << 32) / (size_t{page.last} + 1), kMostReserved);
+  const auto vote = std::ranges::find(page.entries, 0, &msg::Listed::lasts_s);
+  if (page.first != 0 || vote == page.entries.end()) return;
+  const size_t votes = std::ranges::count(page.entries, 0, &msg::Listed::lasts_s);
+  const size_t expected = std::min((votes << 32) / (size_t{page.last} + 1), kMostReserved);
   if (votes_.table().size(page.shard) < expected / 2)
-    votes_.table().reserve(node_.hasher.key(page.entries.front().flow), expected);
+    votes_.table().reserve(node_.hasher.key(vote->flow), expected);
 }
 
 // A fetched page, or one for a transfer that has begun again, does not count, but its routes are wanted now.
@@ -176,8 +178,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
     const NodeId host = listed.route.host;
     const bool would_block = !listed.flow.is_tcp() || !node_.peers.stopped(host);
     if (wants_only_routes && would_block && node_.peers.health(host) == Health::kDead) continue;
-    const Key key = node_.hasher.key(listed.flow);
-    if (!votes_.merge(key, listed)) continue;
+    if (!votes_.merge(key_of(node_.hasher, page.shard, listed), listed)) continue;
     node_.ask_about(listed.route.host, from);
     if (listed.route.hold != HoldId::kNone) waiters_.tell(listed.flow, listed.route);
   }
@@ -195,7 +196,7 @@ void Home::on_membership(const Membership& membership) {
 void Home::resume(const Resumption& resumption) {
   bookmark_.begin_life(resumption.life);
   for (const auto& [shard, votes] : resumption.votes) {
-    for (const msg::Listed& vote : votes) votes_.merge(node_.hasher.key(vote.flow), vote);
+    for (const msg::Listed& vote : votes) votes_.merge(key_of(node_.hasher, shard, vote), vote);
     transfers_.resume(shard);
   }
   depositor_.resume();
@@ -244,6 +245,9 @@ msg::Votes Home::hint(const Peer& ingress, const Key& key) {
     const Duration age = vote.udp_age(node_.clocks.ballot());
     if (age < kAnswerDue)
       answer.proposed_ms = std::max(answer.proposed_ms, static_cast<uint16_t>(to_ms(age) + 1));
+  });
+  votes_.each_buried(key, [&](NodeId host) {
+    if (std::ranges::count(answer.votes, host, &Route::host) == 0) answer.votes.push_back({host});
   });
   if (answer.votes.empty() && answer.behind) waiters_.add(ingress, key.flow);
   return answer;
@@ -306,6 +310,8 @@ bool Home::list(const msg::Copy& copy, msg::Page& whole) {
   votes_.table().scan(copy.shard, [&](const auto& flow, const Vote& vote) {
     whole.entries.push_back(votes_.listed(flow.unpack(), vote));
   });
+  votes_.list_tombstones(
+      copy.shard, [](NodeId) { return true; }, [&](const msg::Listed& one) { whole.entries.push_back(one); });
   return true;
 }
 

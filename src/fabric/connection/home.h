@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fabric/connection/auditor.h"
+#include "fabric/connection/grants.h"
 #include "fabric/connection/half_open_holds.h"
 #include "fabric/connection/home_limits.h"
 #include "fabric/connection/route_waiters.h"
@@ -19,14 +20,13 @@ class Home {
  public:
   explicit Home(Node& node, LedgerMemory* ledger = nullptr);
 
-  // The second reads what the first loads.
-  void prefetch_shard(Spot spot) const { votes_.prefetch_shard(spot); }
-  void prefetch(Spot spot) const { votes_.table().prefetch_entry(spot); }
   void prefetch_seat(ShardId shard) const {
     seats_.prefetch(shard);
     vote_log_.prefetch(shard);
   }
   void on_propose(Peer& from, const msg::Propose& propose);
+  // After a batch of proposals.
+  void send_grants() { grants_.send(); }
   void on_routed(Peer& from, const msg::Routed& routed);
   void on_finished(const msg::Finished& finished);
   void on_half_open(const msg::HalfOpen& news);
@@ -107,6 +107,7 @@ class Home {
   Depositor depositor_{node_, seats_, transfers_, votes_, vote_log_, bookmark_};
   RouteWaiters waiters_{node_};
   HalfOpenHolds half_open_;
+  Grants grants_{node_.transport};
   Bars bars_{node_};
   std::deque<Early> early_;
   uint64_t changes_seen_ = 0;

@@ -43,7 +43,8 @@ void HomeNotices::announce_resident(const Hold& hold) {
 }
 
 void HomeNotices::announce_close(const Hold& hold) {
-  tell_homes(hold, msg::Finished{hold.flow, node_.self.id, hold.flow.is_tcp() ? hold.isn : 0, true});
+  tell_homes(hold, msg::Finished{hold.flow, node_.self.id, hold.flow.is_tcp() ? hold.isn : 0, true,
+                                 seal_of(hold, node_.clocks)});
 }
 
 void HomeNotices::announce_half_open(const Hold& hold, bool is_so) {

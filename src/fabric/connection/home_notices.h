@@ -13,6 +13,15 @@ namespace ff {
 // Rule 4: the gate admits no ballot up to this, so votes up to it may be released.
 inline Ballot ballot_floor(const Clocks& clocks) { return clocks.ballot() - kFloorLag; }
 
+// Rule 5. Its ballot is that of the client's last packet before the close, or up to a second later.
+inline msg::Seal seal_of(const Hold& hold, const Clocks& clocks) {
+  if (!hold.is_sealed()) return {};
+  const Duration left = Time{hold.keep_until} - clocks.now();
+  return {static_cast<uint8_t>(
+              std::clamp<int64_t>(std::chrono::ceil<std::chrono::seconds>(left).count(), 1, UINT8_MAX)),
+          Ballot{clocks.ballot_offset_ms() + to_ms(hold.keep_until - kAfterLastPacket)}};
+}
+
 class HomeNotices {
  public:
   HomeNotices(Node& node, const HoldTable& table, const HostView& view, const KeptVotes& kept_votes)

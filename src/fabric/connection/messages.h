@@ -51,7 +51,11 @@ struct Propose {
 struct Grant {
   Serial<Series::kGrants> id;
   bool may_be_old;  // This UDP tuple had the vote before this round: see fabric/recovery/kept_votes.h.
+  uint64_t more;    // A bit for each of the next 64 rounds of which the same holds.
 };
+void each_round(uint64_t first, uint64_t more, auto&& visit) {
+  for (visit(first); more != 0; more &= more - 1) visit(first + 1 + std::countr_zero(more));
+}
 struct Deny {
   uint64_t id;
   NodeId rival;  // kNone: the table is full.
@@ -105,6 +109,7 @@ struct Vouch {  // A copy of a Grant.
   NodeId runner;
   Serial<Series::kVouches> round;
   bool may_be_old;
+  uint64_t more;
 };
 struct Admit {
   NodeId ingress;  // Who is answered.
@@ -132,11 +137,16 @@ struct Routed {
   bool spread;
   Isns isns;
 };
+struct Seal {  // The hold ends within that time, unless a round with another ISN or a later ballot renews it.
+  uint8_t lasts_s;  // 0 if the host makes no such promise.
+  Ballot ballot;
+};
 struct Finished {  // The TCP client that began with `isn` has closed, and needs no reset.
   Flow flow;
   NodeId host;
   uint32_t isn;
   bool spread;
+  Seal seal;
 };
 struct HalfOpen {  // Whether that hold's handshake is overdue: see fabric/connection/half_open_holds.h.
   Flow flow;

@@ -56,9 +56,9 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
 // Once the first copy has gone, the server may have turned it away, and this is the client's answer.
 void Openings::on_copy(Opening& opening) {
   if (node_.now() >= opening.deadline()) return;
-  if (opening.waiting) return note_repeat(opening);
-  if (opening.chosen) return pursue(opening);
-  opening.copy_waiting = opening.offered_to != NodeId::kNone;
+  if (opening.is_queued()) return note_repeat(opening);
+  if (opening.has_won()) return pursue(opening);
+  opening.voting.copy_waits = opening.offered_to != NodeId::kNone;
 }
 
 void Openings::review_patience(Opening& opening) const {
@@ -72,8 +72,8 @@ void Openings::on_second_syn(Opening& opening, Bytes syn, Time received) {
   opening.backlog = std::move(backlog);
   note_repeat(opening);
   opening.answer.repeated = true;
-  if (opening.chosen) openings_.renew(opening);
-  if (!opening.waiting) on_copy(opening);
+  if (opening.has_won()) openings_.renew(opening);
+  if (!opening.is_queued()) on_copy(opening);
 }
 
 Time Openings::challenge_some() {
@@ -146,7 +146,6 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer
   opening.backlog = std::move(backlog);
   opening.persist = persist;
   if (!admission_.has_line(key.flow, answer) && start(opening)) return opening;
-  opening.waiting = true;
   admission_.join_line(key.flow, answer, opening.id);
   openings_.schedule(opening, std::min(node_.now() + WaitingLine::kLongestWait, opening.deadline()));
   return opening;
@@ -154,14 +153,13 @@ Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer
 
 void Openings::note_repeat(Opening& opening) {
   admission_.on_repeat(opening.key.flow, opening.answer,
-                       opening.waiting ? std::optional(opening.id) : std::nullopt);
+                       opening.is_queued() ? std::optional(opening.id) : std::nullopt);
 }
 
 bool Openings::start(Opening& opening) {
   const Key& key = opening.key;
   opening.share = admission_.take_turn(key.flow, opening.answer);
   if (opening.share == Share::kNone) return false;
-  opening.waiting = false;
   opening.started = node_.now();
   // An older packet may have been passed to us.
   const bool fresh = node_.now() - opening.answer.received < kLongestVoteDelay;
@@ -190,16 +188,19 @@ bool Openings::homes_have_stalled(ShardId shard) const {
 Time Openings::start_some() {
   const auto waits = [this](uint64_t id) {
     const Opening* opening = openings_.find(id);
-    return opening != nullptr && opening->waiting &&
+    return opening != nullptr && opening->is_queued() &&
            (opening->answer.patient || node_.now() < opening->deadline());
   };
   return admission_.serve_lines(waits, [this](uint64_t id) { return start(*openings_.find(id)); });
 }
 
 void Openings::ask_for_round(Opening& opening, NodeId runner) {
-  opening.asked_again |= std::exchange(opening.runner, runner) != NodeId::kNone;
-  opening.last_round = runner == node_.self.id;
-  if (opening.last_round && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
+  invariant(opening.share != Share::kNone || !opening.is_queued(), "a round begins in its turn");
+  opening.stage = Stage::kVoting;
+  opening.voting.runner = runner;
+  opening.voting.is_last = runner == node_.self.id;
+  ++opening.rounds;
+  if (opening.voting.is_last && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
   const NodeId named =
       opening.key.flow.is_tcp() ? NodeId::kNone : named_host(node_, opening.backlog.front().bytes);
   node_.transport.send(runner,
@@ -219,13 +220,13 @@ DatagramName Openings::name_first(Opening& opening) {
 void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
   slow_runners_.on_answer(from.info.id, proposed.id);
   Opening* opening = openings_.find(proposed.id);
-  if (opening == nullptr || opening->chosen) return;
+  if (opening == nullptr || !opening->is_voting()) return;
   // The vote may be that of this opening's own earlier round.
-  opening->resent |= proposed.resent && !opening->asked_again;
+  opening->resent |= proposed.resent && opening->rounds == 1;
   if (proposed.resent) return;
   // A second round, knowing no vote, might renew the other side of a tie, and then neither would be released.
   if (proposed.host == NodeId::kNone) {
-    opening->last_round = true;
+    opening->voting.is_last = true;
     return;
   }
   if (node_.now() + kOfferWaits >= opening->deadline() || is_better_repeated(*opening)) return;
@@ -250,7 +251,9 @@ void Openings::on_reused(const msg::Reused& reused) {
 void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   slow_runners_.on_answer(from.info.id, chosen.id);
   Opening* opening = openings_.find(chosen.id);
-  if (opening == nullptr || opening->chosen) return;
+  if (opening == nullptr || !opening->is_voting()) return;
+  const bool copy_waits = std::exchange(opening->voting, {}).copy_waits;
+  opening->stage = Stage::kAdmitting;
   opening->chosen = chosen;
   admission_.on_round_won(opening->started);
   node_.load.note_answer(node_.now() - opening->started - seats_.panel_round_trip(opening->key.shard));
@@ -261,13 +264,14 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   const bool lapsed = node_.now() - opening->answer.received >= kOfferWaits || node_.last_resort();
   // To wait for an offer that was lost would treble the client's timeout.
   const bool may_be_lost = opening->key.flow.is_tcp() && node_.transport.links_are_lossy();
-  if (host == nullptr || !offered || lapsed || opening->copy_waiting || may_be_lost) return retry(*opening);
+  if (host == nullptr || !offered || lapsed || copy_waits || may_be_lost) return retry(*opening);
   await_host(*opening, *host);  // The collector has most likely admitted it already.
 }
 
 void Openings::admit(Opening& opening) {
-  invariant(opening.chosen && node_.now() < opening.deadline(), "an Admit has a quorum, and leaves in time");
-  const msg::Chosen& chosen = *opening.chosen;
+  invariant(opening.has_won() && node_.now() < opening.deadline(),
+            "an Admit has a quorum, and leaves in time");
+  const msg::Chosen& chosen = opening.chosen;
   Peer* host = node_.peers.find(chosen.host);
   if (host == nullptr) return openings_.schedule(opening, node_.now() + kAddressWait);
   if (is_better_repeated(opening)) {
@@ -290,7 +294,8 @@ void Openings::admit(Opening& opening) {
 
 void Openings::await_host(Opening& opening, const Peer& host) {
   node_.counters.add(Counter::kTunnelled);
-  opening.asked_twice = std::exchange(opening.admitted_to, host.info.id) != NodeId::kNone;
+  opening.admitted_to = host.info.id;
+  ++opening.admits;
   const Duration wait = patience_for(node_.peers.round_trip(host)) + kBeat;
   openings_.schedule(opening, std::min(node_.now() + wait, opening.answer.due));
 }
@@ -307,18 +312,18 @@ void Openings::on_long_wait(Opening& opening) {
 // To ask again what is only queued would lengthen the queue.
 void Openings::on_timer(Opening& opening) {
   review_patience(opening);
-  if (opening.waiting) return on_long_wait(opening);
-  if (!opening.chosen) slow_runners_.on_overdue(opening.runner, opening.id);
-  if (opening.may_borrow) return borrow_or_wait(opening, /*has_spare=*/false);
+  if (opening.is_queued()) return on_long_wait(opening);
+  if (opening.is_voting()) slow_runners_.on_overdue(opening.voting.runner, opening.id);
+  if (opening.place == Place::kIfSynsAreReal) return borrow_or_wait(opening, /*has_spare=*/false);
   if (node_.last_resort()) {
     pass_to_another_site(opening);
-    if (!opening.chosen && is_better_repeated(opening) && leave_for_repeat(opening)) return;
+    if (opening.is_voting() && is_better_repeated(opening) && leave_for_repeat(opening)) return;
   }
-  if (opening.key.flow.is_tcp() && !opening.chosen) answers_.hurry_if_diverted(opening.answer);
-  const Peer* host = opening.chosen ? node_.peers.find(opening.chosen->host) : nullptr;
+  if (opening.key.flow.is_tcp() && opening.is_voting()) answers_.hurry_if_diverted(opening.answer);
+  const Peer* host = opening.has_won() ? node_.peers.find(opening.chosen.host) : nullptr;
   const Duration usual =
       seats_.panel_round_trip(opening.key.shard) + (host != nullptr ? node_.peers.round_trip(*host) : 0ms);
-  const bool asked = !opening.chosen || opening.admitted_to != NodeId::kNone;
+  const bool asked = opening.is_voting() || opening.admitted_to != NodeId::kNone;
   if (asked && node_.now() < opening.answer.due &&
       node_.load.may_be_queued(node_.now() - opening.started - usual))
     return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
@@ -328,7 +333,7 @@ void Openings::on_timer(Opening& opening) {
 void Openings::pursue(Opening& opening) {
   if (opening.key.flow.is_tcp() && node_.now() < opening.deadline()) {
     answers_.leave_with_backstop(opening.key, opening.answer, opening.admitted_to);
-    if (!opening.chosen && opening.last_round && node_.now() < opening.answer.due)
+    if (opening.voting.is_last && node_.now() < opening.answer.due)
       return await_round(opening, opening.answer.due);
   }
   if (node_.now() >= opening.pass_at) pass_to_another_site(opening);
@@ -339,7 +344,7 @@ void Openings::pursue(Opening& opening) {
 void Openings::pass_to_another_site(Opening& opening) {
   if (std::exchange(opening.pass_at, Time::max()) == Time::max()) return;
   if (!node_.settings.takes(Shortcut::kPassedOpenings)) return;
-  if (opening.chosen || !node_.peers.has_quorum() || !node_.load.may_resend()) return;
+  if (opening.has_won() || !node_.peers.has_quorum() || !node_.load.may_resend()) return;
   Peer* nearest = nullptr;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     if (site == node_.self.site || !seats_.alive(opening.key.shard, site)) continue;
@@ -359,34 +364,33 @@ void Openings::retry(Opening& opening) {
   if (node_.now() >= opening.answer.due) return fail(opening, msg::Refusal::kTimeout);
   if (node_.now() >= opening.deadline() && opening.answer.patient)
     return openings_.schedule(opening, std::min(node_.now() + kBeat, opening.answer.due));
-  if (node_.now() >= opening.deadline() || (!opening.chosen && opening.last_round))
+  if (node_.now() >= opening.deadline() || opening.voting.is_last)
     return openings_.schedule(opening, std::min(opening.answer.due, opening.pass_at));
-  if (!opening.chosen) {
-    const bool in_vain = slow_runners_.is_slow(opening.runner) || homes_have_stalled(opening.key.shard);
+  if (opening.is_voting()) {
+    const bool in_vain =
+        slow_runners_.is_slow(opening.voting.runner) || homes_have_stalled(opening.key.shard);
     return in_vain ? await_round(opening, opening.answer.due) : ask_for_round(opening, node_.self.id);
   }
-  if (node_.peers.health(opening.chosen->host) == Health::kDead)
-    return fail(opening, msg::Refusal::kDeadHost);
+  if (node_.peers.health(opening.chosen.host) == Health::kDead) return fail(opening, msg::Refusal::kDeadHost);
   admit(opening);
 }
 
 void Openings::end(Opening& opening) {
   answers_.release(opening.key, opening.answer);
-  if (!opening.waiting) admission_.on_ended(opening.key.flow, opening.share);
+  if (!opening.is_queued()) admission_.on_ended(opening.key.flow, opening.share);
   openings_.erase(opening);
 }
 
 void Openings::on_refused(const Peer& from, const msg::Refused& refused) {
   Opening* opening = openings_.find(refused.id);
-  if (opening != nullptr && (!opening->chosen || opening->chosen->host == from.info.id))
+  if (opening != nullptr && (!opening->has_won() || opening->chosen.host == from.info.id))
     fail(*opening, refused.why);
 }
 
 void Openings::on_rejected(Peer& from, const msg::Rejected& rejected) {
   node_.clocks.adopt(rejected.floor + kFloorLag);
   Opening* opening = openings_.find(rejected.flow);
-  if (opening == nullptr || !opening->chosen || opening->chosen->host != from.info.id) return;
-  opening->chosen.reset();
+  if (opening == nullptr || !opening->has_won() || opening->chosen.host != from.info.id) return;
   opening->offered_to = NodeId::kNone;
   openings_.renew(*opening);
   ask_for_round(*opening, node_.self.id);  // It is our clock that has just been put right.
@@ -396,7 +400,7 @@ void Openings::on_admitted(uint64_t id, Route route) {
   Opening* opening = openings_.find(id);
   if (opening == nullptr) return;
   const Key& key = opening->key;
-  if (opening->copy_waiting && !opening->chosen) return cache_.put(key, route);
+  if (opening->voting.copy_waits) return cache_.put(key, route);
   node_.counters.add(Counter::kAdmitted);
   cache_.put(key, route);
   // The tuple needs one place, however often it is opened.
@@ -404,7 +408,7 @@ void Openings::on_admitted(uint64_t id, Route route) {
   if (key.flow.is_tcp() && opening->answer.repeated && node_.settings.takes(Shortcut::kLastTries))
     last_tries_.push_back(
         {key, opening->answer.isn, std::min(node_.now() + kFailureKnownWithin, opening->deadline())});
-  if (key.flow.is_tcp() && opening->asked_twice) second_copies_.begin(key, route);
+  if (key.flow.is_tcp() && opening->admits > 1) second_copies_.begin(key, route);
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);
@@ -425,7 +429,7 @@ Time Openings::check_last_tries() {
 void Openings::on_no_place(const msg::NoPlace& no_place) {
   Opening* opening = openings_.find(no_place.id);
   if (opening == nullptr) return;
-  opening->no_place = true;
+  opening->place = std::max(opening->place, Place::kNone);
   admission_.guard().note_shortage();
   if (!opening->answer.repeated && admission_.may_borrow_at_gate(opening->key.flow, no_place))
     return borrow_or_wait(*opening, /*has_spare=*/true);
@@ -438,15 +442,15 @@ void Openings::on_no_place(const msg::NoPlace& no_place) {
 // A SYN that cannot be deferred may be a repeat, for all we know. A burst of real ones looks like a flood
 // until it is over, so it waits as long as it would have in a line.
 void Openings::borrow_or_wait(Opening& opening, bool has_spare) {
-  opening.may_borrow = opening.no_place = !has_spare && !admission_.syns_look_real();
-  if (opening.may_borrow) {
+  opening.place = has_spare || admission_.syns_look_real() ? Place::kAssumed : Place::kIfSynsAreReal;
+  if (opening.place == Place::kIfSynsAreReal) {
     const Time until = std::min(opening.answer.received + WaitingLine::kLongestWait, opening.answer.due);
     if (node_.now() >= until) return fail(opening, msg::Refusal::kBusy);
     return openings_.schedule(opening, std::min(node_.now() + kBeat, until));
   }
   opening.answer.repeated = true;
   opening.offered_to = NodeId::kNone;
-  opening.chosen ? retry(opening) : await_round(opening, opening.answer.due);
+  opening.has_won() ? retry(opening) : await_round(opening, opening.answer.due);
 }
 
 void Openings::on_confirmed(const Key& key) {
@@ -456,7 +460,7 @@ void Openings::on_confirmed(const Key& key) {
 }
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
-  const bool got_no_turn = opening.waiting || opening.no_place;
+  const bool got_no_turn = opening.is_queued() || opening.place != Place::kAssumed;
   // A round that began late, or among others that must wait, has run out of time for the same reason.
   const bool crowded = node_.load.lately_behind() || admission_.has_line(opening.key.flow, {}) ||
                        opening.started - opening.answer.received > kBeat;
@@ -489,10 +493,9 @@ void Openings::serialize(Archive& archive) {
   archive(admission_, answers_, second_copies_);
   openings_.serialize(archive, [&](Opening& opening) {
     opening.backlog.serialize(archive, budget_);
-    archive(opening.waiting, opening.answer, opening.persist, opening.last_round, opening.copy_waiting,
-            opening.chosen, opening.admitted_to, opening.offered_to, opening.offered_at, opening.since,
-            opening.started, opening.no_place, opening.pass_at, opening.resent, opening.asked_twice,
-            opening.may_borrow, opening.runner, opening.asked_again, opening.reused);
+    archive(opening.stage, opening.place, opening.persist, opening.resent, opening.reused, opening.rounds,
+            opening.admits, opening.voting, opening.admitted_to, opening.offered_to, opening.offered_at,
+            opening.chosen, opening.answer, opening.since, opening.started, opening.pass_at);
   });
 }
 

@@ -66,29 +66,47 @@ class Openings {
   void serialize(Archive& archive);
 
  private:
-  struct Opening : PendingItem {
-    Backlog backlog;
-    Answer answer;
-    bool persist = true;   // False only for a UDP flow that has not been looked up.
-    bool waiting = false;  // Its round has yet to be asked for.
-    bool resent = false;   // A home has seen its SYN before.
-    bool reused = false;   // The server may have an old socket, and need one SYN to clear it and one to open.
-    bool no_place = false;      // At its host.
-    bool may_borrow = false;    // Its host has a repeater's place for it, should the SYNs prove real.
-    bool last_round = false;    // The ingress will not run another itself.
-    bool copy_waiting = false;  // It came after the offer, and is admitted when the round ends.
-    bool asked_again = false;   // For a round.
-    bool asked_twice = false;   // Its host.
-    Time since{};               // See Failure.
-    Time started{};
-    Time pass_at = Time::max();  // The first packet then goes to another site too.
-    Share share = Share::kNone;
-    std::optional<msg::Chosen> chosen;
+  // An opening goes through these in order, and back to kVoting if its round was too old for the gate. It is
+  // done when end() erases it, in any of them.
+  enum class Stage : uint8_t {
+    kQueued,     // It waits for its turn.
+    kVoting,     // It has asked for a round.
+    kAdmitting,  // That round has won, and the host has yet to answer.
+  };
+  // At its host.
+  enum class Place : uint8_t {
+    kAssumed,
+    kNone,
+    kIfSynsAreReal,  // It may then borrow a repeater's.
+  };
+  struct Voting {
     NodeId runner = NodeId::kNone;  // Of the latest round.
+    bool is_last = false;           // The ingress will not run another itself.
+    bool copy_waits = false;        // It came after the offer, and is admitted when the round ends.
+  };
+  struct Opening : PendingItem {
+    Stage stage = Stage::kQueued;
+    Place place = Place::kAssumed;
+    Share share = Share::kNone;
+    bool persist = true;  // False only for a UDP flow that has not been looked up.
+    bool resent = false;  // A home has seen its SYN before.
+    bool reused = false;  // The server may have an old socket, and need one SYN to clear it and one to open.
+    uint32_t rounds = 0;  // That it has asked for.
+    uint32_t admits = 0;  // That its host may have been sent.
+    Voting voting;
     NodeId admitted_to = NodeId::kNone;
     NodeId offered_to = NodeId::kNone;
     Ballot offered_at{};
+    msg::Chosen chosen{};
+    Backlog backlog;
+    Answer answer;
+    Time since{};  // See Failure.
+    Time started{};
+    Time pass_at = Time::max();  // The first packet then goes to another site too.
 
+    bool is_queued() const { return stage == Stage::kQueued; }
+    bool is_voting() const { return stage == Stage::kVoting; }
+    bool has_won() const { return stage == Stage::kAdmitting; }
     Time deadline() const { return backlog.front().received + kDeadline; }  // Rule 2.
   };
 

@@ -1,5 +1,6 @@
 #include "fabric/connection/rounds.h"
 
+#include "fabric/base/invariant.h"
 #include "fabric/cluster/affinity.h"
 #include "fabric/placement/claims_read.h"
 #include "fabric/placement/host_choice.h"
@@ -13,6 +14,12 @@ constexpr size_t kMaxRounds = 262144;
 const Vote* vote_for_syn(const Votes& votes, const Key& key, uint32_t isn) {
   if (!key.flow.is_tcp()) return nullptr;
   return votes.table().find(key, [&](const Vote& vote) { return vote.has_isn && vote.isn == isn; });
+}
+
+// Null if the host has admitted the tuple, as it has if its vote is a tombstone.
+const Vote* unrouted_vote(const Votes& votes, const Key& key, NodeId host) {
+  const Vote* vote = votes.find(key, host);
+  return vote != nullptr && vote->hold == HoldId::kNone ? vote : nullptr;
 }
 
 // Nothing is gained by hurrying for one that is late already.
@@ -71,8 +78,8 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   }
 
   const Vote* earlier = voted != NodeId::kNone ? vote_for_syn(home_.votes(), key, open.isn) : nullptr;
-  if (voted != NodeId::kNone && key.flow.is_tcp() && earlier == nullptr && should_lapse(key, voted))
-    return refuse_now(msg::Refusal::kNoBackend);
+  const bool follows_another_syn = voted != NodeId::kNone && key.flow.is_tcp() && earlier == nullptr;
+  if (follows_another_syn && should_lapse(key, voted)) return refuse_now(msg::Refusal::kNoBackend);
 
   node_.counters.add(Counter::kRoundStarted);
   Round& round = rounds_.add(key);
@@ -81,8 +88,7 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   round.deadline = node_.now() + (earlier != nullptr ? time_for_resend(node_, *earlier) : kDeadline);
   round.may_be_prolonged = key.flow.is_tcp() && earlier == nullptr;
   if (earlier != nullptr) node_.transport.send(ingress, msg::Proposed{.id = open.id, .resent = true});
-  if (voted != NodeId::kNone && key.flow.is_tcp() && earlier == nullptr &&
-      home_.votes().find(key, voted)->hold != HoldId::kNone)
+  if (follows_another_syn && unrouted_vote(home_.votes(), key, voted) == nullptr)
     node_.transport.send(ingress, msg::Reused{open.id});
   begin(round, host, voted != NodeId::kNone ? EtcdRevision::kNone : own_claims());
 }
@@ -112,11 +118,12 @@ bool Rounds::should_lapse(const Key& key, NodeId host) const {
   const NodeId owner = claimant_of(node_, key.flow);
   if (owner != NodeId::kNone) return owner != host;
   if (!node_.peers.alive(host) || node_.peers.accepts(host, *service)) return false;
-  const Vote& vote = *home_.votes().find(key, host);
-  return vote.hold == HoldId::kNone && node_.clocks.ballot() < vote.ballot() + kFloorLag + kDeadline;
+  const Vote* vote = unrouted_vote(home_.votes(), key, host);
+  return vote != nullptr && node_.clocks.ballot() < vote->ballot() + kFloorLag + kDeadline;
 }
 
-// Of those that are not dead, the one with the route, or else one that is not superseded.
+// Of those that are not dead, the one with the route, or a tombstone, or else one that is not
+// superseded.
 NodeId Rounds::voted_host(const Key& key) const {
   const auto rank = [](const Vote& vote) { return std::pair(vote.hold != HoldId::kNone, !vote.superseded); };
   const Vote* best = nullptr;
@@ -124,7 +131,12 @@ NodeId Rounds::voted_host(const Key& key) const {
     if (node_.peers.health(vote.host) != Health::kDead && (best == nullptr || rank(vote) > rank(*best)))
       best = &vote;
   });
-  return best != nullptr ? NodeId{best->host} : NodeId::kNone;
+  NodeId voted = best != nullptr ? NodeId{best->host} : NodeId::kNone;
+  home_.votes().each_buried(key, [&](NodeId host) {
+    if ((best == nullptr || best->hold == HoldId::kNone) && node_.peers.health(host) != Health::kDead)
+      voted = host;
+  });
+  return voted;
 }
 
 NodeId Rounds::choose_host(const Key& key, const msg::Open& request, NodeId ingress, NodeId known) const {
@@ -192,6 +204,8 @@ msg::Propose Rounds::proposal_of(const Round& round) {
 }
 
 void Rounds::propose(Round& round) {
+  invariant(!round.overrides || round.granted.size() >= round.panel.witnesses(),
+            "the witnesses allow an override");
   home_.seats().send(round.key.shard, proposal_of(round), round.granted | ~round.panel.voters);
   round.host_was_silent |= !node_.peers.alive(round.host);
   round.sent_blind = node_.peers.voters_in_sight(round.panel) < round.panel.majority();
@@ -208,16 +222,26 @@ Duration Rounds::lateness(const Round& round) const {
 
 void Rounds::on_grant(Peer& from, const msg::Grant& grant) {
   overdue_sites_.on_answer(from.info.site);
-  Round* round = rounds_.find(grant.id);
-  if (round == nullptr) return;
-  round->granted.add(from.info.site);
-  round->may_be_old |= grant.may_be_old;
-  round->denied.remove(from.info.site);
-  if (round->granted.size() < round->panel.majority()) return reconsider(*round);
-  node_.load.note_answer(lateness(*round));
-  node_.transport.send(round->ingress, msg::Chosen{round->request.id, round->host, round->ballot,
-                                                   round->epoch, round->may_be_old});
-  rounds_.erase(*round);
+  msg::each_round(grant.id, grant.more, [&](uint64_t id) {
+    Round* round = rounds_.find(id);
+    if (round != nullptr && round->panel.voters.has(from.info.site))
+      count(*round, from.info.site, grant.may_be_old);
+  });
+}
+
+// An id stands for one host, ballot and epoch, so every grant that finds its round is for just those.
+void Rounds::count(Round& round, SiteId site, bool may_be_old) {
+  invariant(round.granted.size() < round.panel.majority(), "a round ends with its quorum");
+  round.granted.add(site);
+  round.may_be_old |= may_be_old;
+  round.denied.remove(site);
+  if (round.granted.size() < round.panel.majority()) return reconsider(round);
+  invariant(round.host != NodeId::kNone && (round.granted & ~round.panel.voters).empty(),
+            "only voters choose a host");
+  node_.load.note_answer(lateness(round));
+  node_.transport.send(
+      round.ingress, msg::Chosen{round.request.id, round.host, round.ballot, round.epoch, round.may_be_old});
+  rounds_.erase(round);
 }
 
 void Rounds::on_deny(Peer& from, const msg::Deny& deny) {

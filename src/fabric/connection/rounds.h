@@ -73,6 +73,7 @@ class Rounds {
   void propose(Round& round);
   void await_grants(Round& round);
   Duration lateness(const Round& round) const;
+  void count(Round& round, SiteId site, bool may_be_old);
   void reconsider(Round& round);
   void break_tie(const Round& round);
   bool sees_a_quorum(const Round& round) const;

@@ -288,9 +288,10 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
     node_.transport.send(keeper, message);
     entries_.clear();
   };
-  const auto add = [&](const auto& flow, const Vote& vote) {
-    if (!std::ranges::binary_search(hosts, NodeId{vote.host})) return;
-    const msg::Listed listed = votes_.listed(flow.unpack(), vote);
+  const auto is_named = [&](NodeId host) {
+    return may_be_silent_[hole_of(host)] && std::ranges::binary_search(hosts, host);
+  };
+  const auto add = [&](const msg::Listed& listed) {
     const Writer::Mark before = entries_.mark();
     entries_.put(listed);
     ++work;
@@ -305,7 +306,9 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
   if (!hosts.empty()) {
     work += votes_.table().size(shard) / kScansPerEntry;
     votes_.table().select(
-        shard, [&](const Vote& vote) { return may_be_silent_[hole_of(vote.host)]; }, add);
+        shard, [&](const Vote& vote) { return is_named(vote.host); },
+        [&](const auto& flow, const Vote& vote) { add(votes_.listed(flow.unpack(), vote)); });
+    votes_.list_tombstones(shard, is_named, add);
   }
   page.last = UINT32_MAX;
   send_page();

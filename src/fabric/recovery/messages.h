@@ -30,6 +30,7 @@ struct Listed {
   bool any_isn;  // The host may have had any SYN of the tuple, and not only those with `isn` and these:
   std::vector<uint32_t> earlier_isns;
   bool superseded;
+  uint8_t lasts_s;  // If not 0, it is a tombstone: see fabric/tables/tombstones.h.
 };
 struct Cover {                // The entries include all the votes that a home had for `hosts`, as a deposit.
   Revision held_at;           // A seating of the home's site in which it held the seat.

@@ -17,7 +17,7 @@ void Hold::hear_client(Seconds now) {
   if (!flow.is_tcp()) return hear_udp_client(now);
   heard_at = now;
   keepalives = 0;
-  keep_until = std::max(keep_until, now + kAfterLastPacket);
+  if (!is_sealed()) keep_until = std::max(keep_until, now + kAfterLastPacket);
 }
 
 void Hold::on_unseen_packets(Seconds client, Seconds server) {
@@ -39,6 +39,7 @@ void Hold::on_admit(const Packet& packet, Seconds now) {
 }
 
 void Hold::on_lookup(Seconds now) {
+  if (is_sealed()) return hear_client(now);
   if (!is_at_closed_port()) keep_until = std::max(keep_until, now + kAfterLastPacket);
 }
 
@@ -122,7 +123,7 @@ bool Hold::on_client_packet(const Packet& packet, Seconds now) {
     if (attempt == Attempt::kAnswered) attempt = Attempt::kNone;
     return true;
   }
-  if (endangers_attempt(packet)) return false;
+  if (endangers_attempt(packet) || (is_sealed() && ended(now))) return false;
   if (completes_attempt(packet)) {
     const bool latest = between(packet.ack, attempt_server_isn + 1, attempt_server_next);
     isn = attempt_isn;
@@ -190,7 +191,7 @@ void Hold::on_server_packet(const Packet& packet, Seconds now) {
 
 // Of several SYNs, the server decides which one counts, however near their ISNs are.
 void Hold::follow_syn_ack(const Packet& packet, Seconds now) {
-  if (!packet.has(tcp::kAck)) return;
+  if (!packet.has(tcp::kAck) || is_sealed()) return;
   one_isn = one_isn && packet.ack - 1 == latest_isn();
   if (attempt == Attempt::kNone || !between(packet.ack, attempt_isn + 1, attempt_isn + kLargestSyn)) {
     if (open() && between(packet.ack, isn + 1, client_next)) return;

@@ -204,6 +204,8 @@ struct Hold {
   }
   // A client that a server's RST has missed may still be open.
   bool finished() const { return state == State::kFinished; }
+  // Rule 5. Its votes are tombstones, which end with it, so nothing but a round of its own may renew it.
+  bool is_sealed() const { return flow.is_tcp() && finished() && attempt == Attempt::kNone && one_isn; }
   uint32_t latest_isn() const {
     if (!flow.is_tcp()) return 0;
     return open() || attempt == Attempt::kNone ? isn : attempt_isn;

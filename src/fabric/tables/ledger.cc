@@ -17,11 +17,10 @@ constexpr uint32_t kBlockWords = kBlockBytes / 4;
 constexpr size_t kBlockLimit = kBlockBytes - LedgerRecords<16>::kLongest - 2 * sizeof(uint32_t);
 constexpr uint32_t kMostBlocks = 1U << 21;
 
-// So many bytes are copied for each byte of changes. The ring is then a quarter larger than the copies alone.
-constexpr int64_t kCopiedForAByte = 4;
+// So many bytes are copied for each byte of changes. The ring is then a third larger than the copies alone.
+constexpr int64_t kCopiedForAByte = 3;
 constexpr int64_t kLeastCopyBytes = 1024;  // A smaller copy takes about as long.
-constexpr int64_t kUsualRecordBytes = 25;
-constexpr int64_t kUsualChangeBytes = 40;
+constexpr size_t kShortestChangeBytes = 16;
 
 // Before every tenure. Only blank or damaged memory has kNone.
 constexpr Revision kNeverVoted{1};
@@ -43,6 +42,11 @@ void commit(T& word, T value) {
 class LastRecords {
  public:
   void add(const Flow& flow, const Vote& vote, VoteEvent event) {
+    if (event == VoteEvent::kBuried)
+      return votes_.push_back({.flow = flow,
+                               .route = {vote.host},
+                               .isn = vote.isn,
+                               .lasts_s = static_cast<uint8_t>(vote.server_isn)});
     absl::InlinedVector<uint32_t, 2>& places = places_[flow];
     for (const uint32_t place : places) {
       if (event == VoteEvent::kFirst) votes_[place].route = {};
@@ -175,14 +179,17 @@ void Ledger::Copy::add(const Flow& flow, const Vote& vote, VoteEvent event) {
 
 bool Ledger::Copy::go_on() {
   sum_ = add_to_sum(sum_, summed_to_, at_);
+  ledger_.copied_bytes_ += at_ - summed_to_;
   summed_to_ = at_ = ledger_.make_room(at_, first_);
   limit_ = at_ != nullptr ? ledger_.limit_of(at_) : nullptr;
+  if (at_ != nullptr) prefetch_lines(at_, static_cast<size_t>(limit_ - at_) / 64);
   return at_ != nullptr;
 }
 
 std::optional<size_t> Ledger::try_rewrite(ShardId shard, Revision tenure, List list) {
   uint8_t* end = find(head_->end);
   if (end == nullptr) end = begin_ring();
+  copied_bytes_ = 0;
   Copy copy(*this, shard, make_room(end, end));
   if (copy.go_on()) list(copy);
   if (!copy.go_on()) return std::nullopt;
@@ -211,7 +218,7 @@ size_t Ledger::rewrite(ShardId shard, Revision tenure, List list) {
     drop(shard);
     if (is_its_turn) records = try_rewrite(shard, tenure, list);  // That has freed its own room.
   }
-  const int64_t bytes = static_cast<int64_t>(records.value_or(0)) * kUsualRecordBytes;
+  const int64_t bytes = records ? copied_bytes_ : 0;
   // A copy that was not owed earns nothing for later, or the ring would grow until that had been used up.
   if (is_its_turn) owed_bytes_ = std::max<int64_t>(owed_bytes_, 0) - std::max(bytes, kLeastCopyBytes);
   if (leaves_a_hole) owed_bytes_ += kCopiedForAByte * bytes;
@@ -234,7 +241,7 @@ void Ledger::append(const Key& key, const Vote& vote, VoteEvent event) {
             : LedgerRecords<16>().write(link + sizeof(Place), PackedFlow<16>::of(key.flow), vote, event);
   commit(head_->end, place_of(end));
   commit(newest, {place_of(link), add_to_sum(newest.sum, link, end)});
-  owed_bytes_ += kCopiedForAByte * kUsualChangeBytes;
+  owed_bytes_ += kCopiedForAByte * (end - link);
   memory_->on_written();
 }
 
@@ -259,7 +266,7 @@ std::optional<uint32_t> Ledger::follow(ShardId shard, auto&& visit) const {
   std::vector<const uint8_t*> changes;
   const uint8_t* link = find(newest_[shard].link);
   for (; link != nullptr && older(link) != 0; link = find(older(link))) {
-    if (link >= limit_of(link) || changes.size() * kUsualRecordBytes > head_->blocks * kBlockBytes)
+    if (link >= limit_of(link) || changes.size() * kShortestChangeBytes > head_->blocks * kBlockBytes)
       return std::nullopt;
     changes.push_back(link);
   }

@@ -30,6 +30,12 @@ class Ledger {
       ++records_;
     }
     void add(const Flow& flow, const Vote& vote, VoteEvent event = VoteEvent::kChanged);
+    void add(Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+      if (at_ >= limit_ && !go_on()) [[unlikely]]
+        return;
+      at_ = std::get<LedgerRecords<4>>(runs_).write(at_, print, host, isn, lasts_s);
+      ++records_;
+    }
 
    private:
     friend Ledger;
@@ -130,6 +136,7 @@ class Ledger {
   std::deque<std::pair<uint64_t, ShardId>> by_age_;  // Some have been replaced or dropped since.
   uint64_t copies_known_ = 0;
   int64_t owed_bytes_ = 0;
+  int64_t copied_bytes_ = 0;  // By the last copy.
 };
 
 }  // namespace ff

@@ -3,7 +3,7 @@
 // repeats it only where it changes. These layouts are the format of a file.
 #pragma once
 
-#include "fabric/tables/vote.h"
+#include "fabric/tables/tombstones.h"
 
 namespace ff {
 
@@ -22,10 +22,10 @@ class LedgerRecords {
     const uint64_t high = host >> 16 | ballot >> 32 << 16 | uint64_t{static_cast<uint8_t>(event)} << 32;
     const bool differs = high != high_ || std::memcmp(&flow.service, &service_, kAddressBytes) != 0;
     auto& own = *reinterpret_cast<Own*>(at);
-    own.flags =
-        static_cast<uint8_t>((kAddressBytes == 16 ? kIpv6 : 0) | kUdp * is_udp | kHasShared * differs |
-                             kSuperseded * vote.superseded | kHasIsn * vote.has_isn |
-                             kHasServerIsn * has_server_isn | kFinished * vote.finished);
+    own.flags = static_cast<uint8_t>((kAddressBytes == 16 ? kIpv6 : 0) | kUdp * is_udp |
+                                     kHasShared * differs | kSuperseded * vote.superseded |
+                                     kHasIsn * vote.has_isn | kHasServerIsn * has_server_isn |
+                                     kFinished * vote.finished | kTombstone * (event == VoteEvent::kBuried));
     own.client = flow.client;
     own.client_port = flow.client_port;
     own.service_port = flow.service_port;
@@ -34,7 +34,9 @@ class LedgerRecords {
     own.hold = vote.hold;
     own.isn = vote.isn;
     own.server_isn = vote.server_isn;
-    at += own_bytes(has_server_isn);
+    if (event == VoteEvent::kBuried)
+      own.service_port = static_cast<uint16_t>(vote.server_isn << 8 | vote.isn);
+    at += event == VoteEvent::kBuried ? offsetof(Own, ballot) : own_bytes(has_server_isn);
     if (!differs) return at;
     high_ = high;
     service_ = flow.service;
@@ -42,11 +44,36 @@ class LedgerRecords {
     return at + sizeof(Shared);
   }
 
+  // The same for a tombstone. One that follows another needs only five stores.
+  uint8_t* write(uint8_t* at, Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+    const auto number = static_cast<uint32_t>(host);
+    if (high_ != (number >> 16 | uint64_t{static_cast<uint8_t>(VoteEvent::kBuried)} << 32)) [[unlikely]]
+      return write(at, print.stand_in(), {.host = host, .isn = isn, .server_isn = lasts_s},
+                   VoteEvent::kBuried);
+    auto& own = *reinterpret_cast<Own*>(at);
+    own.flags = kTombstone;
+    boost::endian::store_big_u32(own.client.data(), print.position);
+    own.client_port = boost::endian::native_to_little(print.check);
+    own.service_port = static_cast<uint16_t>(lasts_s << 8 | isn);
+    own.host = static_cast<uint16_t>(number);
+    return at + offsetof(Own, ballot);
+  }
+
   // Calls `visit(packed_flow, vote, event)`, and returns the place after the record.
   const uint8_t* read(const uint8_t* at, auto&& visit) {
-    const Own own = *reinterpret_cast<const Own*>(at);
+    Own own = *reinterpret_cast<const Own*>(at);
     const auto has = [&](uint8_t flag) { return (own.flags & flag) != 0; };
-    at += own_bytes(has(kHasServerIsn));
+    at += has(kTombstone) ? offsetof(Own, ballot) : own_bytes(has(kHasServerIsn));
+    if (has(kTombstone))
+      own = {own.flags,
+             own.client,
+             own.client_port,
+             0,
+             own.host,
+             0,
+             {},
+             own.service_port % 256U,
+             own.service_port / 256U};
     if (has(kHasShared)) {
       const Shared shared = *reinterpret_cast<const Shared*>(at);
       service_ = shared.service;
@@ -58,7 +85,7 @@ class LedgerRecords {
           Vote{.host = NodeId{static_cast<uint32_t>(high_ << 16 | own.host)},
                .hold = own.hold,
                .isn = own.isn,
-               .server_isn = has(kHasServerIsn) ? own.server_isn : 0,
+               .server_isn = has(kHasServerIsn | kTombstone) ? own.server_isn : 0,
                .ballot_ms = (high_ >> 16 & 0x3ff) << 32 | own.ballot,
                .superseded = has(kSuperseded),
                .has_isn = has(kHasIsn),
@@ -75,6 +102,7 @@ class LedgerRecords {
   static constexpr uint8_t kHasIsn = 16;
   static constexpr uint8_t kHasServerIsn = 32;
   static constexpr uint8_t kFinished = 64;
+  static constexpr uint8_t kTombstone = 128;  // It ends before `ballot`. `service_port` has its two bytes.
 
   struct [[gnu::packed]] Own {
     uint8_t flags;

@@ -1,5 +1,7 @@
 #include "fabric/tables/pages.h"
 
+#include "fabric/tables/tombstones.h"
+
 namespace ff {
 namespace {
 
@@ -25,7 +27,7 @@ bool MissingRanges::has(uint32_t position) const {
 void PageServer::serve(NodeId to, const msg::Page& whole) {
   std::vector<std::pair<uint32_t, const msg::Listed*>> ordered;
   for (const msg::Listed& entry : whole.entries) {
-    const uint32_t position = node_.hasher.key(entry.flow).position();
+    const uint32_t position = key_of(node_.hasher, whole.shard, entry).position();
     if (whole.first <= position && position <= whole.last) ordered.emplace_back(position, &entry);
   }
   std::ranges::sort(ordered);

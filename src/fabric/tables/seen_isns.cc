@@ -13,9 +13,9 @@ void SeenIsns::add(const Key& key, NodeId host, std::optional<uint32_t> isn) {
   (known != nullptr ? *known : table_.add(key, fresh)) = fresh;
 }
 
-bool SeenIsns::has(const Key& key, NodeId host, uint32_t isn) const {
+bool SeenIsns::has(const Key& key, NodeId host, std::optional<uint32_t> isn) const {
   return table_.find(key, [&](const Seen& seen) {
-    return seen.host == host && (seen.any || seen.isn == isn);
+    return seen.host == host && (seen.any || !isn || seen.isn == *isn);
   }) != nullptr;
 }
 

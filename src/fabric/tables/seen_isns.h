@@ -17,7 +17,8 @@ class SeenIsns {
 
   // With no `isn`, the host may have had any SYN of the tuple so far.
   void add(const Key& key, NodeId host, std::optional<uint32_t> isn);
-  bool has(const Key& key, NodeId host, uint32_t isn) const;
+  // With no `isn`, whether it has any.
+  bool has(const Key& key, NodeId host, std::optional<uint32_t> isn = {}) const;
   void list(const Key& key, msg::Listed& listed) const;
   void each(ShardId shard, auto&& visit) const {
     table_.select(

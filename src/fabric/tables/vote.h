@@ -62,6 +62,7 @@ enum class VoteEvent : uint8_t {
   kEarlierIsn,  // Only `host` and `isn` are given: see seen_isns.h.
   kAnyIsn,
   kEnding,  // Its TCP connection has closed, or been released. A copy that misses this is only stricter.
+  kBuried,  // A tombstone, under its tuple's stand-in. `server_isn` has the seconds that it lasts.
 };
 
 }  // namespace ff

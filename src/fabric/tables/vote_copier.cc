@@ -19,25 +19,34 @@ struct CarriedVote {
 
 bool VoteCopier::save_slice(Archive& archive) {
   std::vector<Flow> changed = votes_.take_changes();
+  std::vector<std::pair<ShardId, msg::Listed>> tombstones = votes_.take_burials();
   std::vector<CarriedVote> carried;
   const auto list = [&](const Flow& flow, const Vote& vote) {
     carried.push_back({votes_.listed(flow, vote), vote.disputed, vote.counted, vote.of_one_round, vote.lap});
   };
   for (const Flow& flow : changed)
     votes_.table().each(hasher_.key(flow), [&](const Vote& vote) { list(flow, vote); });
-  const size_t enough = carried.size() + kVotesPerSlice;
-  for (; next_shard_ < hasher_.shards() && carried.size() < enough; ++next_shard_) {
-    votes_.table().scan(static_cast<ShardId>(next_shard_),
-                        [&](const auto& flow, const Vote& vote) { list(flow.unpack(), vote); });
+  const size_t enough = carried.size() + tombstones.size() + kVotesPerSlice;
+  for (; next_shard_ < hasher_.shards() && carried.size() + tombstones.size() < enough; ++next_shard_) {
+    const auto shard = static_cast<ShardId>(next_shard_);
+    votes_.table().scan(shard, [&](const auto& flow, const Vote& vote) { list(flow.unpack(), vote); });
+    votes_.list_tombstones(
+        shard, [](NodeId) { return true; },
+        [&](const msg::Listed& one) { tombstones.emplace_back(shard, one); });
   }
-  archive(changed, carried);
+  archive(changed, carried, tombstones);
   return next_shard_ == hasher_.shards();
 }
 
 void VoteCopier::load_slice(Archive& archive) {
   std::vector<Flow> changed;
   std::vector<CarriedVote> carried;
-  archive(changed, carried);
+  std::vector<std::pair<ShardId, msg::Listed>> tombstones;
+  archive(changed, carried, tombstones);
+  for (const auto& [shard, one] : tombstones) {
+    Archive::require(shard < hasher_.shards());
+    votes_.bury(key_of(hasher_, shard, one), one.route.host, one.isn, one.lasts_s);
+  }
   for (const Flow& flow : changed) votes_.clear(hasher_.key(flow));
   for (const CarriedVote& one : carried) {
     Vote& vote = votes_.restore(hasher_.key(one.listed.flow), one.listed);
@@ -49,7 +58,8 @@ void VoteCopier::load_slice(Archive& archive) {
 }
 
 void VoteCopier::require_all_saved() {
-  if (!votes_.take_changes().empty()) throw std::runtime_error("a vote has changed after it was saved");
+  if (!votes_.take_changes().empty() || !votes_.take_burials().empty())
+    throw std::runtime_error("a vote has changed after it was saved");
 }
 
 void VoteCopier::abandon() {

@@ -47,8 +47,9 @@ void VoteLog::on_change(const Key& key, const Vote& vote, VoteEvent event) {
 
 size_t VoteLog::rewrite(ShardId shard) {
   return ledger_.rewrite(shard, tenure(shard), [&](Ledger::Copy& copy) {
-    votes_.retell(shard,
-                  [&](const auto& flow, const Vote& vote, VoteEvent event) { copy.add(flow, vote, event); });
+    const auto add = [&](const auto&... record) { copy.add(record...); };
+    votes_.retell(shard, add);
+    votes_.tombstones(shard).each(node_.now(), add);
   });
 }
 
@@ -110,7 +111,7 @@ bool VoteLog::recall(ShardId shard, const absl::flat_hash_set<NodeId>& hosts) {
   std::vector<msg::Listed> found;
   const auto is_wanted = [&](const msg::Listed& vote) { return hosts.contains(vote.route.host); };
   if (!allowance_.open(node_.now()) || !read(shard, is_wanted, found)) return false;
-  for (const msg::Listed& vote : found) votes_.merge(node_.hasher.key(vote.flow), vote);
+  for (const msg::Listed& vote : found) votes_.merge(key_of(node_.hasher, shard, vote), vote);
   return true;
 }
 

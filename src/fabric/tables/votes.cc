@@ -36,13 +36,42 @@ void take_route(Vote& vote, const Flow& flow, Route route, Isns isns) {
 
 Votes::Votes(const Hasher& hasher, const Clocks& clocks, size_t limit, std::optional<size_t> udp_limit)
     : hasher_(hasher),
+      clocks_(clocks),
       table_(hasher),
       seen_(hasher, clocks, std::max(limit, kLeastInactiveShare)),
       limit_(limit),
       udp_limit_(udp_limit.value_or(limit)),
       by_shard_(hasher.shards()) {}
 
+// The tuple's last record in the ledger may be all that it has of a tombstone, and this vote's will replace
+// it.
+void Votes::tell_buried(const Key& key) {
+  if (!observer_) return;
+  tombstones(key.shard).each(
+      Print::of(key), now(), [&](Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+        observer_({print.stand_in().unpack(), key.shard}, {.host = host, .isn = isn, .server_isn = lasts_s},
+                  VoteEvent::kBuried);
+      });
+}
+
+void Votes::bury(const Key& key, NodeId host, uint32_t isn, uint8_t lasts_s) {
+  Tombstones& stones = by_shard_[key.shard].tombstones;
+  const size_t before = stones.size();
+  stones.add(Print::of(key), host, isn, lasts_s, now());
+  buried_ += stones.size() - before;
+  if (changes_) burials_.emplace_back(key.shard, Print::of(key).listed(host, isn, lasts_s));
+}
+
+size_t Votes::sweep_tombstones(ShardId shard) {
+  Tombstones& stones = by_shard_[shard].tombstones;
+  const size_t before = stones.size();
+  if (before > 0) stones.erase_ended(now());
+  buried_ -= before - stones.size();
+  return before;
+}
+
 Vote& Votes::add(const Key& key, const Vote& vote) {
+  tell_buried(key);
   if (!key.flow.is_tcp()) set_udp(key.shard, by_shard_[key.shard].udp + 1);
   return table_.add(key, vote);
 }
@@ -84,7 +113,7 @@ void Votes::tell_all(const Key& key) {
 }
 
 Votes::Outcome Votes::vote_first(const Key& key, const msg::Propose& propose) {
-  Counts& counts = by_shard_[key.shard];
+  Shard& counts = by_shard_[key.shard];
   const Vote vote{.host = propose.host,
                   .isn = isn_of(propose),
                   .server_isn = key.flow.is_tcp() ? 0 : static_cast<uint32_t>(propose.ballot),
@@ -93,7 +122,8 @@ Votes::Outcome Votes::vote_first(const Key& key, const msg::Propose& propose) {
                   .of_one_round = true,
                   .lap = counts.lap};
   ++counts.unrouted[counts.lap];
-  add(key, vote);
+  if (!key.flow.is_tcp()) set_udp(key.shard, counts.udp + 1);
+  table_.add(key, vote);
   tell(key, vote, VoteEvent::kFirst);
   return {.granted = true};
 }
@@ -116,10 +146,18 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
     has_rivals = true;
     if (blocks(key, vote, propose, has_stopped(vote.host))) blocker = vote.host;
   });
+  // A round that the witnesses granted before the buried connection opened is over within the margin.
+  bool is_buried = false;
+  tombstones(key.shard).each(Print::of(key), now(), [&](Print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+    is_buried = true;
+    if (host == propose.host || (propose.overrides && 1s * lasts_s <= kLinger)) return;
+    if (isn == propose.isn % 256 || !has_stopped(host)) blocker = host;
+  });
   if (blocker != NodeId::kNone || (own == nullptr && full(key.flow.protocol))) {
     if (has_forgotten) tell_all(key);
     return {.rival = blocker};
   }
+  if (is_buried) tell_buried(key);
   if (own == nullptr && !has_rivals) return vote_first(key, propose);
   unsettle(key.shard);
   if (has_rivals) table_.each(key, [&](Vote& vote) { vote.superseded = vote.host != propose.host; });
@@ -179,15 +217,29 @@ bool Votes::set_route(const Key& key, Route route, Isns isns) {
   return has_room;
 }
 
-void Votes::finish(const Key& key, NodeId host, uint32_t isn) {
+// Rule 6. The seal speaks only for the rounds with its own ISN, and up to its ballot.
+bool Votes::finish(const Key& key, NodeId host, uint32_t isn, msg::Seal seal) {
   Vote* vote = find(key, host);
-  if (vote == nullptr || !vote->has_isn || !is_same_syn(*vote, isn) || vote->finished) return;
+  if (vote == nullptr || !vote->has_isn || !is_same_syn(*vote, isn)) return false;
+  if (seal.lasts_s != 0 && seal.lasts_s < Tombstones::kLongestS && key.flow.is_tcp() && vote->isn == isn &&
+      vote->ballot() <= seal.ballot && (vote->of_one_round || !seen_.has(key, host))) {
+    bury(key, host, isn, seal.lasts_s);
+    if (vote->hold == HoldId::kNone) tell_buried(key);  // Its end will have a record.
+    return release(key, host, seal.ballot);
+  }
+  if (vote->finished) return false;
   vote->finished = true;
   if (key.flow.is_tcp()) set_inactive(key.shard, by_shard_[key.shard].inactive + 1);
   tell(key, *vote, key.flow.is_tcp() ? VoteEvent::kEnding : VoteEvent::kChanged);
+  return false;
 }
 
 bool Votes::merge(const Key& key, const msg::Listed& listed) {
+  if (listed.lasts_s != 0) {
+    bury(key, listed.route.host, listed.isn, listed.lasts_s);
+    tell_buried(key);
+    return false;
+  }
   unsettle(key.shard);
   Vote* vote = find(key, listed.route.host);
   Vote& merged = vote != nullptr ? *vote : add(key, {.host = listed.route.host});
@@ -256,8 +308,14 @@ msg::Listed Votes::listed(const Flow& flow, const Vote& vote) const {
 size_t Votes::active(Protocol protocol) const {
   const size_t udp = std::min(udp_, table_.size());
   if (protocol != Protocol::kTcp) return udp;
-  const size_t rest = table_.size() - udp;
-  return rest - std::min({inactive_, std::max(limit_, kLeastInactiveShare), rest});
+  const size_t rest = size() - udp;
+  return rest - std::min({inactive_ + buried_, std::max(limit_, kLeastInactiveShare), rest});
+}
+
+size_t Votes::bytes() const {
+  size_t total = table_.bytes();
+  for (const Shard& shard : by_shard_) total += shard.tombstones.bytes();
+  return total;
 }
 
 void Votes::set_inactive(ShardId shard, size_t count) {
@@ -276,7 +334,7 @@ void Votes::on_audited(ShardId shard, size_t inactive, size_t udp) {
 }
 
 bool Votes::begin_lap(ShardId shard) {
-  Counts& counts = by_shard_[shard];
+  Shard& counts = by_shard_[shard];
   counts.lap = !counts.lap;
   return std::exchange(counts.unrouted[counts.lap], 0) == 0 && !counts.is_unsettled;
 }

@@ -1,5 +1,5 @@
-// A home's copy of the flow table. A vote that it may have granted leaves only by release, or once its host
-// is forgotten.
+// A home's copy of the flow table. A vote that it may have granted leaves only by release, as a
+// tombstone, or once its host is forgotten.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "fabric/tables/seen_isns.h"
-#include "fabric/tables/vote.h"
+#include "fabric/tables/tombstones.h"
 
 namespace ff {
 
@@ -32,7 +32,8 @@ class Votes {
   bool release(const Key& key, NodeId host, Ballot floor);
   // Rule 7. A home that missed the round gains a vote, which can only make it stricter. False if full.
   bool set_route(const Key& key, Route route, Isns isns = {});
-  void finish(const Key& key, NodeId host, uint32_t isn);
+  // True if the vote has become a tombstone.
+  bool finish(const Key& key, NodeId host, uint32_t isn, msg::Seal seal = {});
   // Rules 8 and 9. It may pass the limit, since no vote may be lost. True if the host or route is news.
   bool merge(const Key& key, const msg::Listed& listed);
   // Lowers a ballot that no round can have had to `latest`, which must be above that of each of the vote's
@@ -40,7 +41,8 @@ class Votes {
   void redate(const Key& key, NodeId host, Ballot latest);
   // For a successor: puts the vote here just as its predecessor listed it. The observer is not told.
   Vote& restore(const Key& key, const msg::Listed& listed);
-  // Nor is it told of these two, which drop all votes.
+  // Nor is it told of these three. The last two drop all votes, and leave the tombstones to end.
+  void bury(const Key& key, NodeId host, uint32_t isn, uint8_t lasts_s);
   void clear(const Key& key);
   void clear(ShardId shard);
   // Drops the shard's votes for which `keep(packed_flow, vote)` is false.
@@ -63,7 +65,23 @@ class Votes {
     return table_.find(key, [&](const Vote& vote) { return vote.host == host; });
   }
   msg::Listed listed(const Flow& flow, const Vote& vote) const;
-  // Calls `visit(packed_flow, vote, event)` for the events that would give the shard's votes.
+  const Tombstones& tombstones(ShardId shard) const { return by_shard_[shard].tombstones; }
+  void each_buried(const Key& key, auto&& visit_host) const {
+    tombstones(key.shard).each(Print::of(key), now(), [&](Print, NodeId host, auto...) { visit_host(host); });
+  }
+  // Calls `visit(listed)` for the shard's tombstones whose hosts are `wanted`.
+  void list_tombstones(ShardId shard, auto&& wanted, auto&& visit) const {
+    tombstones(shard).each(now(), [&](Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+      if (wanted(host)) visit(print.listed(host, isn, lasts_s));
+    });
+  }
+  // Returns how many it has looked at.
+  size_t sweep_tombstones(ShardId shard);
+  // Both include the tombstones.
+  size_t size() const { return table_.size() + buried_; }
+  size_t bytes() const;
+  // Calls `visit(packed_flow, vote, event)` for the events that would give the shard's votes, less its
+  // tombstones.
   void retell(ShardId shard, auto&& visit) const {
     table_.select(
         shard, [](const Vote&) { return true; },
@@ -104,17 +122,25 @@ class Votes {
   std::vector<Flow> take_changes() {
     return std::exchange(changes_, std::vector<Flow>()).value_or(std::vector<Flow>());
   }
-  void ignore_changes() { changes_.reset(); }
+  // The tombstones that have come since the last call, while changes are noted.
+  std::vector<std::pair<ShardId, msg::Listed>> take_burials() { return std::exchange(burials_, {}); }
+  void ignore_changes() {
+    changes_.reset();
+    burials_ = {};
+  }
   // Without the counts, a successor would take every vote for an active one until its first audit.
   void serialize(Archive& archive) { archive(by_shard_, inactive_, udp_); }
 
  private:
-  struct Counts {
+  struct alignas(32) Shard {
+    Tombstones tombstones;
     uint32_t inactive = 0;
     uint32_t udp = 0;
     std::array<uint16_t, 2> unrouted{};  // New votes, by the parity of the lap in which they came.
     bool lap = false;
     bool is_unsettled = false;
+
+    void serialize(Archive& archive) { archive(inactive, udp, unrouted, lap, is_unsettled); }
   };
 
   static VoteEvent event_of(std::optional<uint32_t> isn) {
@@ -122,6 +148,8 @@ class Votes {
   }
   void note_isn(const Key& key, NodeId host, std::optional<uint32_t> isn);
   Outcome vote_first(const Key& key, const msg::Propose& propose);
+  Time now() const { return clocks_.now(); }
+  void tell_buried(const Key& key);
 
   bool is_watched() const { return observer_ || changes_; }
   void note_change(const Flow& flow) {
@@ -139,14 +167,17 @@ class Votes {
   Vote& add(const Key& key, const Vote& vote);
 
   const Hasher& hasher_;
+  const Clocks& clocks_;
   FlowTable<Vote> table_;
   SeenIsns seen_;
   size_t limit_;
   size_t udp_limit_;
-  std::vector<Counts> by_shard_;
+  std::vector<Shard> by_shard_;
+  size_t buried_ = 0;
   size_t inactive_ = 0;
   size_t udp_ = 0;
   std::optional<std::vector<Flow>> changes_;
+  std::vector<std::pair<ShardId, msg::Listed>> burials_;
   Observer observer_;
 };
 
