@@ -256,6 +256,7 @@ Entries from before 0.5.0 use these names:
 - [The figures of 0.5.0](figures-0.5.md) (0.5.0)
 - [What limits the connections a core](capacity.md) (0.1.0)
 - [What an agent costs](agent-cost.md) (0.5.0)
+- [A closed connection's votes end as tombstones](tombstones.md) (0.6.0)
 - [The baseline](baseline.md) (0.1.0)
 - [Comparing with `baseline` and with Katran](comparing.md) (0.2.0)
 - [What the fixes of 0.4.0 cost together](cost-of-0.4.0.md) (0.4.0)
