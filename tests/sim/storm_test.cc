@@ -15,10 +15,11 @@ constexpr SiteId kIngress = 0;
 
 // Silent TCP clients at one site, whose servers die with another.
 struct Stormy : Routed {
-  explicit Stormy(size_t storm_clients = 0, bool ledgers = true) : Routed(plan(storm_clients, ledgers)) {
+  explicit Stormy(size_t storm_clients = 0, bool ledgers = true, size_t clients = 96)
+      : Routed(plan(storm_clients, ledgers)) {
     place_in(kLost);
     stay_at(kIngress, {});
-    doomed = players.connect_newcomers(96, std::nullopt);
+    doomed = players.connect_newcomers(clients, std::nullopt);
     run_for(2s);
     for (Host& host : fleet.hosts) host.set_backend(0, 100, /*draining=*/false);
     run_for(500ms);
@@ -70,6 +71,16 @@ TEST(FewWitnesses, AreAskedInAStorm) {
   };
   EXPECT_GE(questions_for_each(Settings().storm_clients), 4);
   EXPECT_LE(questions_for_each(0), 3);
+}
+
+// The first few hundred overdue questions become lookups, and the others are asked again.
+TEST(FewWitnesses, MayHaveTwoThatLag) {
+  Stormy stage(0, /*ledgers=*/true, /*clients=*/2000);
+  ASSERT_GT(stage.open(), 1500U);
+  for (const SiteId site : {1, 2}) stage.lag(site, Channel::kTable, 1h);
+  stage.run_for(kAnswerDue);
+  EXPECT_EQ(stage.open(), 0U);
+  EXPECT_GT(stage.fleet.counters()[Counter::kLookupWitnesses], stage.doomed.size());
 }
 
 TEST(FewWitnesses, MayHaveOneThatLags) {
