@@ -20,6 +20,9 @@ The fence exists only because a steward may retire the host. A steward needs a m
 - **A forwarder that hears no monitor proves nothing,** since monitors send nothing to one that has been removed. A host of its site must say that it has no monitor either. The price is that a site with no hosts gives no reprieve.
 - **The wait after an operator's retirement ran on with no quorum in sight,** once every site had been seen to know of it. It now begins again.
 
+- **A removed forwarder that resumes is a monitor whose reports nobody reads.** So it grants only while a host of its own site pleads. That guard came before its model, which then showed that it is
+  [not enough](bugs/past-quorum.md): the retired host's own plea satisfies it in that host's site.
+
 The first draft asked for the witnesses, as a touch does. Two of four sites meet every majority of four, but not of five. A monitor would tell the host of the fifth, but a startup forwarder may have forgotten it. So it takes a majority.
 
 A wrong guess: the first model let only one site change in each tick, and so found the rule on time needless.

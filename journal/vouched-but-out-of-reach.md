@@ -21,4 +21,4 @@ never dead, and the existing proof for a cut with no way round applies after 2.3
 
 ## A site with no forwarder
 
-Of the 64 ways to cut the six one-way links round such a site, three left TCP clients hanging without this rule, and two do with it. In both, only one site hears it, and that one cannot send there. In the one that was traced, the ingress delivered until about 2 s into the cuts, and then sent no more queries. Where its packets went was not found. That is a known issue.
+Of the 64 ways to cut the six one-way links round such a site, three left TCP clients hanging without this rule, and two do with it. In both, only one site hears it, and that one cannot send there. A tap on the relays showed why. Two forwarders had a path to the host, but its answers to their checks went round through only the nearest third site, which did not hear it. So all three took their paths for broken, and the packets circled until their last hop was the cut link. A node that gets no views now answers through every third site, and none of the 64 hangs.

@@ -4,13 +4,21 @@
  *
  * One host, one steward and REPRIEVE sites. With each tick, each site may gain or lose its monitors, and begin or
  * cease to hear the host. The steward sees any of the sites that have monitors. A startup forwarder keeps nothing, so
- * the state of its disk plays no part. Answers may be lost, and their ages count up. */
+ * the state of its disk plays no part. Answers may be lost, and their ages count up.
+ *
+ * Each site may also have a forwarder that has been removed, and runs on as a monitor whose reports nobody reads. A host
+ * pleads with that one only if it has missed the removal, and is out of touch itself. With GAP, so many sites have such
+ * a host, which may be the one that is being retired: see docs/known-issues/past-quorum-keeps-a-host.toml. */
 
 #define ONE_FEWER 1
 #define NO_STREAK 2
 #define OLD_ANSWERS 3
 #define REMOVED_FORWARDER 4
 #define WAITS_ALONE 5
+#define REMOVED_MONITOR 6
+#ifndef GAP
+#define GAP 0
+#endif
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -24,11 +32,14 @@
 mtype = { dark, vacant, misses_host, hears_host };
 mtype state[SITES] = dark;
 byte held[SITES];         /* For so many ticks its forwarder has had grounds. */
+byte removed_held[SITES]; /* And its removed monitor. */
 byte age[SITES] = WINDOW; /* Of the site's newest reprieve. */
 byte waited = WINDOW;     /* The steward's wait has gone on for so many ticks. */
 
 /* A forwarder that has been removed hears no monitor, though its site has some. */
 #define has_grounds(s) (state[s] == vacant || state[s] == hears_host || (state[s] == misses_host && MUTANT == REMOVED_FORWARDER))
+#define removed_has_grounds(s) (s < GAP || MUTANT == REMOVED_MONITOR)
+#define one_more(ticks) (ticks < HOLD -> ticks + 1 : HOLD)
 
 active proctype world() {
   byte s, seen, granted;
@@ -49,9 +60,13 @@ end:
        fi;
 
        for (s : 0 .. SITES - 1) {
-         held[s] = (has_grounds(s) -> (held[s] < HOLD -> held[s] + 1 : HOLD) : 0);
+         held[s] = (has_grounds(s) -> one_more(held[s]) : 0);
          if
-         :: held[s] == HOLD -> age[s] = 0
+         :: removed_has_grounds(s) -> removed_held[s] = one_more(removed_held[s])
+         :: removed_held[s] = 0
+         fi;
+         if
+         :: held[s] == HOLD || removed_held[s] == HOLD -> age[s] = 0
          :: age[s] = (age[s] < WINDOW && MUTANT != OLD_ANSWERS -> age[s] + 1 : age[s])
          fi;
          granted = granted + (age[s] < WINDOW);

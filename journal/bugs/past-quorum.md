@@ -1,34 +1,15 @@
-# A past quorum reset live connections
+# Removed forwarders kept a retired host running
 
-**Found by** the model, as [its known gap](../one-witness.md#the-gap-in-the-model). The code asked the hosts only where it saw a divided or silent site, and the
-simulator now shows a case with neither. Three forwarders lose etcd, and two new ones that cannot hear them take two sites' seats and rebuild. The old three miss
-nobody, find no vote for the connections that open then, and reset them as *gone*.
+**Found by** the tester of resumption. Forwarders that are removed in most sites, and run on without etcd, are a quorum to each other. They kept a retired host in touch for ever.
+The model of reprieves then showed a second way: one removed monitor in the host's own site, beside a site with no monitor (`GAP=1 REPRIEVE=3`).
 
-**Fix.** A rebuild raises the lowest epoch that each listed host accepts. So the homes' "nobody has it" counts only once one host, asked after the client's packet
-came, still accepts their epoch. If none does, every host is asked for the connection, which then goes on. The model had the rule first, and is safe with it.
+| Option | Outcome |
+|---|---|
+| **From 90 s into its wait, each steward tells the host that it has been retired.** | Chosen. The tombstone has the host's id and address, so an etcd that was restored cannot stop a living host. It uses the answer of `Departed`. |
+| Tell the removed forwarders. | Not built. They leave no tombstone, so a node on a restored etcd would silence true monitors, and their hosts would stop. |
+| Vouch only while most hosts are heard. | Not built. After a mass failure without etcd it would stop the hosts that are left. |
+| Never count a host as stopped while removed forwarders may run. | Not built. A machine that died for good looks the same, so its contemporaries' tuples would stay closed for ever. |
 
-This was once turned down as one more message for each of a lost site's resets. But those have the proof *dead*, and only a lookup that finds no route asks.
+**What is left.** If no steward reaches the host, the removed forwarders and the host see just what they would see had etcd and all other nodes died, and then they must go on. That stays a known issue.
 
-**Cost.** One question to a host of the ingress's own site, while the other sites' homes are still answering. It is a new value in `Query`'s `asker`. An agent of 0.5.0
-answers it unless it has read further in etcd than the ingress, and the reset then waits. With no host in sight, nobody is asked.
-
-**Failed.** The check's own timer first woke every lookup, which put off the second read of a lagging home, and one UDP flow was refused. It now wakes only a lookup
-that waits for nothing else.
-
-**Test.** `UnawareHolder.NorIfTheyMissNobody`.
-
-## The hosts tell the old homes
-
-The model shows two more cases. The old homes may have a stale vote of a dead host for the tuple, and asking before each such reset is the cost above.
-Or a deposit may have stood in for the very host that is asked, which only asking every host would cover.
-
-**Fix.** Both need homes that do not know of the rebuild, and its hosts do know. So a host whose monitor has lagged behind a rebuild for 2 s sends it those shards' seats,
-16 with each view. That is the `Config` that any node may send at any time, so no rule changes, and the model neither.
-
-**Cost.** Up to 320 small messages a second from each host to a monitor that lacks etcd after a rebuild.
-
-**Still open.** News can be lost, so this narrows the gap and proves nothing. Of 15 ways to keep the simulator's hosts from etcd or from the old homes, one still resets a
-connection: a quorum of old homes hears no host of its own sites. That is `KnownIssuePastQuorum.ResetsNobodyThoughNoHostOfItsOwnSitesTellsIt`. One check for each shard
-and death would cover it, but would make every dead host's resets wait for another host. It was not built.
-
-**Test.** `UnawareHolder.ResetsNoLaterConnectionForADeadHostsStaleVote`, which was an expected failure.
+**Tests.** `APastQuorum.KeepsNoRetiredHostRunningThatAStewardReaches`, which was the expected failure, and `KnownIssuePastQuorum.*`, which now also breaks those paths.

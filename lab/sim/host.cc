@@ -133,13 +133,18 @@ void Host::tend_lease() {
   if (world_.etcd.set_lease(node_, held) && held) agent_->on_lease(local_now(), local_now());
 }
 
+void Host::dismiss() {
+  dismissed_ = node_.id;
+  world_.etcd.apply(RetireHost{node_.id});
+}
+
 Time Host::tick() {
   tend_lease();
   const Time again = agent_->tick(local_now());
   echoed_ = agent_->has_gone_deaf() || is_in_a_drill() ? NodeId::kNone : node_.id;
   if (agent_->finished()) {
     world_.timeline.trace("{} is finished", name());
-    world_.safety.check_fencing(index_, name());
+    if (node_.id != dismissed_) world_.safety.check_fencing(index_, name());
     lose_power();
     exit();
   }

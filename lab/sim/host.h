@@ -32,6 +32,8 @@ class Host final : public Process, private AgentPorts {
   size_t sites_read() const { return sites_read_; }
   // Null while no process runs.
   const Agent* agent() const { return agent_.get(); }
+  // An operator retires it, so it may stop with no outage.
+  void dismiss();
 
  private:
   struct alignas(64) CacheLine {
@@ -75,6 +77,7 @@ class Host final : public Process, private AgentPorts {
   bool new_table_ = false;
   bool has_route_to_players_ = true;
   size_t sites_read_ = kMaxSites;
+  NodeId dismissed_ = NodeId::kNone;
   NodeId echoed_ = NodeId::kNone;
   Time lease_after_{};
   std::unique_ptr<Agent> agent_;

@@ -31,7 +31,7 @@ using All =
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
                               GetRoster, Enrolled, Pass, LastClaim, Reprieve>;
-using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold>;
+using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold, Departed>;
 using OnlyForStartup = mp_list<Roster>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
 using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;

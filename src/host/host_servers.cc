@@ -21,11 +21,9 @@ bool is_settled(const Hold& hold) {
   return hold.flow.is_tcp() ? !hold.unconfirmed() : hold.attempt != Hold::Attempt::kSent;
 }
 
-// No other server listens for UDP at the claim's targets.
-bool has_udp_alone(const MachineServices& services, ServicePort port, const ClaimedTarget& claim) {
-  return !claim.is_shared &&
-         (port.service >= services.in_force.size() ||
-          std::ranges::count(services.in_force[port.service].protocols, Protocol::kUdp) > 0);
+bool has_udp(const MachineServices& services, ServicePort port) {
+  return port.service >= services.in_force.size() ||
+         std::ranges::count(services.in_force[port.service].protocols, Protocol::kUdp) > 0;
 }
 
 }  // namespace
@@ -152,10 +150,10 @@ void HostServers::on_claim(ServicePort port, const ClaimedTarget& claim, const C
   for (const Endpoint& target : claim.targets) {
     if (silent_.contains(target.address)) vouched_.try_emplace(target.address, claim.targeted_at);
     watch_.expect(target.address);
-    if (!has_udp_alone(services_, port, claim) || (last != nullptr && last->server == claim.server)) continue;
+    if (!has_udp(services_, port) || (last != nullptr && last->server == claim.server)) continue;
     const std::vector<bpf::PortKey> ports =
         records_.ports_of(bpf::server_key(target, false, is_own(target.address)));
-    if (!ports.empty()) new_claimants_[target] = claim.server;
+    if (!ports.empty()) new_claimants_[target] = claim;
     note_changed(ports);
   }
 }
@@ -168,7 +166,8 @@ bool HostServers::has_successor_at_target(const Hold& hold) const {
   if (own == nullptr || own->target.origin != Origin::kClaim) return false;
   if (claim_on(own->port) != nullptr && !hold.is_at_closed_port()) return false;
   const auto next = new_claimants_.find(own->target.server);
-  return next != new_claimants_.end() && next->second != own->claim;
+  return next != new_claimants_.end() && next->second.server != own->claim &&
+         (own->has_target_alone || !next->second.is_shared);
 }
 
 std::optional<ServiceId> HostServers::service_of(const bpf::PortKey& port) const {
@@ -206,6 +205,7 @@ std::optional<ServerRecord> HostServers::server_for_newcomers(const bpf::PortKey
     if (port.is_tcp == 0) record.claim = claim->server;  // TCP outlives its claim.
     record.target = target_among(claim->targets, port, Origin::kClaim).value_or(bpf::Target{});
     if (!record.is_named() && !claim->targets.empty()) return std::nullopt;
+    record.has_target_alone = port.is_tcp == 0 && record.is_named() && !claim->is_shared;
     if (record.is_named()) record.targeted_at = claim->targeted_at;
   }
   const std::optional<ServiceId> service =
@@ -226,6 +226,7 @@ void HostServers::follow_names(ServerRecord& record) const {
   } else if (record.target.origin == Origin::kSetting) {
     follow_backend(record);
   } else if (claim != nullptr && record.target.origin == Origin::kClaim) {
+    record.has_target_alone = !claim->is_shared;
     const bpf::Target target =
         target_among(claim->targets, record.port, Origin::kClaim).value_or(record.target);
     if (std::exchange(record.target, target) != target) record.targeted_at = claim->targeted_at;
@@ -493,8 +494,8 @@ bool HostServers::may_be_restart(const Hold& hold, const UdpListener& listener) 
   const bpf::Target own = target_of(hold).value_or(bpf::Target{});
   const auto names_target = [&](const auto& other) {
     const ClaimedTarget& next = other.second;
-    return next.server != server && std::ranges::count(next.targets, own.server) > 0 &&
-           has_udp_alone(services_, other.first, next);
+    return next.server != server && std::ranges::count(next.targets, own.server) > 0 && !next.is_shared &&
+           has_udp(services_, other.first);
   };
   if (claim == nullptr)
     return own.origin != Origin::kClaim || std::ranges::none_of(named_.of_claims, names_target);

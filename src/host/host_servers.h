@@ -152,8 +152,8 @@ class HostServers {
   TargetWatch::Addresses went_unseen_;  // Before this process began to watch.
   absl::flat_hash_map<bpf::PortKey, ClaimantsSocket> claimants_sockets_;  // Each port's last.
   std::bitset<UINT16_MAX + 1> changed_ports_;
-  absl::flat_hash_set<bpf::PortKey> moved_ports_;          // Some of their flows have a new target.
-  absl::flat_hash_map<Endpoint, uint64_t> new_claimants_;  // Of some of their targets.
+  absl::flat_hash_set<bpf::PortKey> moved_ports_;               // Some of their flows have a new target.
+  absl::flat_hash_map<Endpoint, ClaimedTarget> new_claimants_;  // Of some of their targets.
   bool has_changes_ = false;
   bool has_first_targets_ = false;  // Some of those ports may have got one.
   Time mended_at_{};

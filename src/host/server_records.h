@@ -24,7 +24,8 @@ struct ServerRecord {
   bpf::PortKey port;
   bpf::Target target{};
   ServerNumber number = kServerAsAsked;  // So has a free place in the file.
-  bool is_gone = false;
+  bool is_gone : 1 = false;
+  bool has_target_alone : 1 = false;                    // Its claim is not shared.
   uint16_t service = 0;                                 // Whose backend's target it is.
   uint64_t claim = 0;                                   // See HeldClaim::server.
   std::chrono::steady_clock::time_point targeted_at{};  // By that claim.

@@ -100,14 +100,23 @@ def test_the_next_match_waits_for_the_last_claim_to_lapse(
 
 
 def test_a_lapsed_claims_players_miss_the_next_match_however_many_lapse_meanwhile(lab: Lab) -> None:
-    players = crashed_match(lab, 7506)
-    let_lapse(lab, 7506, "first")
-    for port in range(10_000, 11_100, 100):
-        claim(lab, f"{port}-{port + 99}", [], ttl_s=1)
-    wait_until(lambda: not is_claimed(lab, 11_099), "the others lapse")
-    claim(lab, 7507, target(7506), "--owner=next")
-    let_nodes_look()
+    """The next claim at 7596 is shared. So are both at 7598, whose players must go on."""
+    players, others = crashed_match(lab, 7506), crashed_match(lab, 7596)
+    with listen(lab, 7598) as of_many:
+        claim(lab, 7598, target(7598), "--owner=first", "--shared")
+        play(of_many, sharers := [Player(lab, UDP, 7598)])
+        for port in (7506, 7596, 7598):
+            let_lapse(lab, port, "first")
+        for port in range(10_000, 11_100, 100):
+            claim(lab, f"{port}-{port + 99}", [], ttl_s=1)
+        wait_until(lambda: not is_claimed(lab, 11_099), "the others lapse")
+        claim(lab, 7507, target(7506), "--owner=next")
+        for port in (7596, 7598):
+            claim(lab, port + 1, target(port), "--owner=next", "--shared")
+        let_nodes_look()
+        play(of_many, sharers)
     assert_follows(lab, 7506, players)
+    assert_follows(lab, 7596, others)
 
 
 def test_a_range_and_a_move_do_not_get_round_the_rule(lab: Lab) -> None:

@@ -233,17 +233,17 @@ TEST_P(ALastResort, IsLeftWhenAnExitOfTheHostsChoiceIsBack) {
 }
 
 // Players come in at site 3, whose forwarders could send their replies, or else their resets.
-TEST(KnownIssueHangs, AHostThatTestsNoRepliesLeavesNobodyWaitingBehindAFilteredLastResort) {
+TEST(AHostThatTestsNoReplies, LeavesNobodyWaitingBehindAFilteredLastResort) {
   Plan plan = AmongSourceChecks::plan(1);
   plan.settings.tests_replies = false;
+  plan.settings.tests_last_resorts = true;
   Clouded stage(plan, 1, AmongSourceChecks::checked());
-  stage.world.findings.collect();
   stage.stay_at(3, 1s);
   ASSERT_EQ(unanswered(stage), 0);
   stage.darken(2);
   stage.run_for(3s);
-  const ptrdiff_t hanging = unanswered(stage);
-  expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
+  EXPECT_EQ(unanswered(stage), 0);
+  EXPECT_EQ(stage.reset(), 0);
 }
 
 // The host's last words of the outage are held up on their way, and come once the clients have new sessions.

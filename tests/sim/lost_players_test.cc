@@ -178,21 +178,9 @@ ptrdiff_t hanging_beside_a_site_with_no_forwarder(unsigned cuts) {
   return unanswered(stage);
 }
 
-// Only site 2 hears site 3, and cannot send there.
-constexpr std::array kCutsThatHang{0b011'100U, 0b011'110U};
-
 TEST(ManyOneWayCuts, LeaveNoTcpClientOfASiteWithNoForwarderHanging) {
-  for (unsigned cuts = 0; cuts < 64; ++cuts) {
-    if (std::ranges::count(kCutsThatHang, cuts) > 0) continue;
+  for (unsigned cuts = 0; cuts < 64; ++cuts)
     EXPECT_EQ(hanging_beside_a_site_with_no_forwarder(cuts), 0) << cuts;
-  }
-}
-
-TEST(KnownIssueHangs, NoTcpClientHangsAtASiteWithNoForwarderAndNoLinkThatWorksBothWays) {
-  for (const unsigned cuts : kCutsThatHang) {
-    const ptrdiff_t hanging = hanging_beside_a_site_with_no_forwarder(cuts);
-    expect_known_issue("unanswered", [&] { EXPECT_EQ(hanging, 0) << "are unanswered"; });
-  }
 }
 
 // The server's first SYN-ACK is lost, and its second passes a cut that has lasted 600 ms. The connection's

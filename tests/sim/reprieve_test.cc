@@ -154,23 +154,37 @@ TEST(Reprieves, NorDoRemovedForwardersThatHaveResumed) {
 }
 
 // They hear each other, as the forwarders of a fabric do that has lost etcd and its third site.
+size_t hosts_stopped_beside_a_past_quorum(bool resume, bool is_cut_off) {
+  Outage stage({2, 2, 2});
+  stage.world.findings.collect();
+  Host& host = stage.fleet.hosts.front();
+  host.stall_watch();
+  for (SiteId site = 0; site < 2; ++site) {
+    Process& forwarder = stage.forwarder(site, 0);
+    stage.world.etcd.remove_forwarder(forwarder.node());
+    resume ? forwarder.crash() : forwarder.stall_watch();
+  }
+  host.dismiss();
+  stage.run_for(5s);
+  stage.world.etcd.stop();
+  for (SiteId site = 0; resume && site < 2; ++site) stage.forwarder(site, 0).restart();
+  for (SiteId site = 0; is_cut_off && site < 3; ++site) {
+    for (size_t number = site < 2 ? 1 : 0; number < 2; ++number)
+      stage.world.network.break_path(stage.forwarder(site, number).node(), host.node(), 1h);
+  }
+  stage.run_for(kFenceAfter + 10s);
+  return stage.stopped_hosts();
+}
+
+TEST(APastQuorum, KeepsNoRetiredHostRunningThatAStewardReaches) {
+  for (const bool resume : {false, true})
+    EXPECT_EQ(hosts_stopped_beside_a_past_quorum(resume, /*is_cut_off=*/false), 1U) << resume;
+}
+
 TEST(KnownIssuePastQuorum, KeepsNoRetiredHostRunning) {
   for (const bool resume : {false, true}) {
-    Outage stage({2, 2, 2});
-    stage.world.findings.collect();
-    Host& host = stage.fleet.hosts.front();
-    host.stall_watch();
-    for (SiteId site = 0; site < 2; ++site) {
-      Process& forwarder = stage.forwarder(site, 0);
-      stage.world.etcd.remove_forwarder(forwarder.node());
-      resume ? forwarder.crash() : forwarder.stall_watch();
-    }
-    stage.world.etcd.apply(RetireHost{host.node().id});
-    stage.run_for(5s);
-    stage.world.etcd.stop();
-    for (SiteId site = 0; resume && site < 2; ++site) stage.forwarder(site, 0).restart();
-    stage.run_for(kFenceAfter + 10s);
-    expect_known_issue("still runs", [&] { EXPECT_EQ(stage.stopped_hosts(), 1U) << "it still runs"; });
+    const size_t stopped = hosts_stopped_beside_a_past_quorum(resume, /*is_cut_off=*/true);
+    expect_known_issue("still runs", [&] { EXPECT_EQ(stopped, 1U) << "it still runs"; });
   }
 }
 

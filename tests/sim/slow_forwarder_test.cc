@@ -230,5 +230,18 @@ TEST(AGrowingQueue, MakesNoSiteSeemDead) {
   for (const auto& site : status.sites) EXPECT_EQ(site.health, Health::kAlive);
 }
 
+TEST(ASiteWhoseForwardersAllStutter, LowersItsRoutesAfterThreePausesAndKeepsItsSeats) {
+  Stage stage(plan_with({2, 2, 2}));
+  for (Process* one : stage.fleet.forwarders_of(0)) one->starve(400ms, 100ms, stage.world.now() + 4s);
+  const auto relieved = [&] {
+    return std::ranges::count_if(stage.fleet.forwarders,
+                                 [](ForwarderProcess& one) { return one.forwarder()->status().relieved; });
+  };
+  EXPECT_TRUE(stage.world.timeline.run_until([&] { return relieved() == 2; }, 1600ms));
+  stage.run_for(2s);
+  for (ForwarderProcess& one : stage.fleet.forwarders) EXPECT_GT(seats_of(one), 0);
+  EXPECT_TRUE(stage.world.timeline.run_until([&] { return relieved() == 0; }, 6s));
+}
+
 }  // namespace
 }  // namespace ff::lab::sim

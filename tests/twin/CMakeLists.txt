@@ -12,3 +12,7 @@ add_test(NAME twin.cases COMMAND ${pytest} -p no:cacheprovider ${CMAKE_CURRENT_S
 set_tests_properties(twin.cases PROPERTIES LABELS sim TIMEOUT 600 ENVIRONMENT DRILL_TWIN=$<TARGET_FILE:drill_twin>)
 add_test(NAME twin.split_waits COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_split_waits.py)
 set_tests_properties(twin.split_waits PROPERTIES LABELS sim TIMEOUT 600 ENVIRONMENT DRILL_TWIN=$<TARGET_FILE:drill_twin>)
+foreach(name stuttering-neighbour starved-nodes-at-a-loss)
+  add_test(NAME twin.${name} COMMAND drill_twin ${PROJECT_SOURCE_DIR}/scenarios/long/${name}.toml)
+  set_tests_properties(twin.${name} PROPERTIES LABELS sim TIMEOUT 600)
+endforeach()

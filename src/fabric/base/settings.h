@@ -31,7 +31,9 @@ struct Settings {
   size_t small_fabric_nodes = 48;  // Up to here there are no lanes, and all nodes talk to each other.
   size_t storm_clients = 10'000;   // A home with so many clients of silent hosts saves work where it can.
   bool tests_replies = false;      // Whether it probes its way out. Its file turns this on with a TUN device.
-  uint64_t random_seed = 0;        // Differs for every process.
+  bool tests_last_resorts =
+      false;                 // The exits outside `exit_sites`, whatever the last says. On with a TUN device.
+  uint64_t random_seed = 0;  // Differs for every process.
   // A forwarder's UDP votes, which do not count against max_flows. With none, as many as that.
   std::optional<size_t> max_udp_flows;
   PanelTerms panels{};

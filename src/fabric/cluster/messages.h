@@ -55,9 +55,9 @@ enum class Hearing : uint8_t {
   kNothing,
   kCutOff,  // Nothing, and its own site's monitors have lost the other sites too.
 };
-constexpr uint64_t kTakesNoPlayers = 1;                  // A forwarder drains, or has a fault.
-constexpr uint64_t kRouteInDoubt = 2;                    // It does not know that a router has its route.
-enum class Strain : uint8_t { kNone, kBusy, kStarved };  // See fabric/cluster/strain.h.
+constexpr uint64_t kTakesNoPlayers = 1;  // A forwarder drains, or has a fault.
+constexpr uint64_t kRouteInDoubt = 2;    // It does not know that a router has its route.
+enum class Strain : uint8_t { kNone, kBusy, kStarved, kStutters };  // See fabric/cluster/strain.h.
 struct Beat {
   Ballot clock;
   uint64_t sent;

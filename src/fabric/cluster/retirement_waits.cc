@@ -181,7 +181,11 @@ void RetirementWaits::retire_and_forget(bool leads_fabric) {
   }
   for (const Retirement& retirement : node_.peers.membership()->retired) {
     if (!retirement.may_run_at) continue;
-    const bool is_fenced = now - dismissals_.at(retirement.host).untouched_since >= kRetireAfter;
+    const Time untouched_since = dismissals_.at(retirement.host).untouched_since;
+    // It should have stopped by now, but forwarders that run on after their removal may keep it in touch.
+    if (node_.clocks.awake() - untouched_since >= kFenceAfter)
+      node_.transport.tell_retired(retirement.host, *retirement.may_run_at);
+    const bool is_fenced = now - untouched_since >= kRetireAfter;
     if ((is_fenced || has_successor(retirement)) && writes++ < kWritesPerSecond)
       ports_.change_membership(RetireHost{.host = retirement.host, .has_stopped = true, .roll = timed_roll_});
   }

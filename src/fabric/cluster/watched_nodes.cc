@@ -147,7 +147,7 @@ StrainTally WatchedNodes::tally_strain(bool of_hosts) const {
 
 bool WatchedNodes::relieves(NodeId id, const WatchedNode& watched, const StrainTally& forwarders,
                             const StrainTally& hosts) const {
-  return node_.settings.takes(Shortcut::kRelief) && watched.beat.strain == msg::Strain::kStarved &&
+  return node_.settings.takes(Shortcut::kRelief) && watched.beat.strain >= msg::Strain::kStarved &&
          (watched.beat.host ? hosts : forwarders).can_spare_the_starved(node_.peers.is_relieved(id));
 }
 

@@ -145,6 +145,11 @@ Facts Decider::facts_of(const Case& open_case) const {
     facts.new_flow = {now - attempt->since, attempt->failure.has_value(), may_win_round(open_case, *attempt),
                       has_packet};
   }
+  // A starved process's awake clock is slow, but routers and deadlines go by real time.
+  const Duration watched = node_.clocks.awake() - open_case.opened_awake_at;
+  if (!facts.tcp && facts.candidates == Candidates::kDead && facts.silence &&
+      std::min(facts.silence->length, facts.since_own_pause) >= watched)
+    facts.silence->length += std::max(facts.since_asked - watched, Duration{});
   if (open_case.stay.begun()) facts.presence = open_case.stay.presence(now);
   facts.backlog = kEndingTakes * static_cast<int64_t>(cases_.size());
   if (open_case.probed_at) facts.since_probe = now - *open_case.probed_at;

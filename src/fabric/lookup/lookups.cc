@@ -32,6 +32,16 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received, Datag
   }
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
+  // A process that keeps pausing may never end this case, so the client's next try goes to another site.
+  if (udp && open_case->attempt && open_case->attempt->failure &&
+      node_.clocks.since_pause() < kSuspectAfter) {
+    for (const SiteId site : node_.peers.sites_nearest_first()) {
+      if (site == node_.self.site || !seats_.alive(key.shard, site)) continue;
+      node_.counters.add(Counter::kPassedOverdue);
+      return node_.transport.send(seats_.holder(key.shard, site),
+                                  msg::Passed{on_fabrics_clock(node_, received), packet.bytes, name});
+    }
+  }
   if (is_opening && evidence_in(packet) && !open_case->shook_hands_at) open_case->shook_hands_at = received;
   cases_.take(*open_case, packet, received, name);
   if (udp && !open_case->attempt) open_case->attempt = {received};

@@ -44,11 +44,16 @@ void ReplyTest::list_tests() {
   absl::flat_hash_map<std::tuple<IpAddress, ServiceId, NodeId>, Test> earlier;
   for (const Test& test : std::exchange(tests_, {}))
     earlier[{test.source.address, test.service, test.exit}] = test;
-  std::vector<NodeId> ways{NodeId::kNone};
-  if (exits_.size() > 1) ways.insert(ways.end(), exits_.begin(), exits_.end());
+  const Settings& settings = node_.settings;
+  std::vector<NodeId> ways(settings.tests_replies ? 1 : 0, NodeId::kNone);
+  for (const NodeId id : exits_) {
+    const Peer* exit = node_.peers.find(id);
+    const bool is_last_resort = exit != nullptr && !settings.exit_sites.has(exit->info.site);
+    if (exits_.size() > 1 && (settings.tests_replies || is_last_resort)) ways.push_back(id);
+  }
   trials_ = {};
   const std::vector<Service>& services = node_.settings.services;
-  for (ServiceId id = 0; node_.settings.tests_replies && id < services.size(); ++id) {
+  for (ServiceId id = 0; id < services.size(); ++id) {
     for (const IpAddress& address : services[id].addresses) {
       for (const NodeId exit : ways) {
         const Test fresh{.service = id,
@@ -65,7 +70,9 @@ void ReplyTest::list_tests() {
 
 Time ReplyTest::tick(bool is_in_order) {
   if (lists_ != node_.services.lists()) list_tests();
-  if (tests_.empty()) return Time::max();
+  const Settings& settings = node_.settings;
+  if (!settings.tests_replies && (!settings.tests_last_resorts || settings.exit_sites.empty()))
+    return Time::max();
   if (node_.now() < due_) return due_;
   if (std::vector<NodeId> exits = sender_.exits(); exits != exits_) {
     exits_ = std::move(exits);
@@ -74,7 +81,7 @@ Time ReplyTest::tick(bool is_in_order) {
   review();
   review_exits();
   hurry_for_newcomer();
-  if (!is_in_order || node_.peers.membership() == nullptr) {
+  if (!is_in_order || node_.peers.membership() == nullptr || tests_.empty()) {
     silent_since_ = Time::max();
   } else {
     for (const bool of_an_exit : {false, true}) start_next_trial(of_an_exit);

@@ -217,7 +217,7 @@ void Transport::send_report(Peer& to, const msg::Arrivals& report, bool goes_rou
       const bool is_third = site != self_.site && site != to.info.site;
       Peer* hop = is_third && has_third ? nullptr : paths_.any_forwarder(site, to, reports_sent_round_);
       if (hop == nullptr) continue;
-      has_third |= is_third;
+      has_third |= is_third && !peers_.has_lost_views();  // Or it cannot tell which third site hears it.
       relay_through(*hop, batch);
     }
   } else {
@@ -234,6 +234,18 @@ void Transport::ping(Peer& to, const msg::PortsUsed& question) {
   restart(empty_);
   msg::write(empty_.writer, question);
   seal_and_send(empty_, true);
+}
+
+void Transport::tell_retired(NodeId host, const Endpoint& address) {
+  Peer stranger{.info = {host, self_.site, address, address}};
+  // Beyond any number that it was sent while it was a peer.
+  stranger.links[static_cast<size_t>(empty_.channel)].sent =
+      (uint64_t{1} << (kSequenceBitsPerLife - 1)) + to_ms(clocks_.now().time_since_epoch());
+  empty_.to = &stranger;
+  restart(empty_);
+  msg::write(empty_.writer, msg::Departed{true, {host}});
+  seal_and_send(empty_, false);
+  empty_.to = nullptr;
 }
 
 template <typename Envelope>

@@ -117,6 +117,8 @@ class Transport {
   void ping(Peer& to) { transmit_empty(to, true); }
   // For a path that packets take without the transport.
   void ping(Peer& to, const msg::PortsUsed& question);
+  // A retired host is no peer. At most once a millisecond.
+  void tell_retired(NodeId host, const Endpoint& address);
   const Endpoint& endpoint_of(const Peer& peer) const;
   const TunnelTokens& tokens() const { return tokens_; }
 
