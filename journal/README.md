@@ -152,6 +152,7 @@ Entries from before 0.5.0 use these names:
 - [A flood defence that no middlebox can misread](syn-floods.md) (0.3.0)
 - [Three times capacity, and the refusals after a site's loss](three-times-capacity.md) (0.5.0)
 - [The soak with one starved node at a time](starved-soak.md) (0.5.1)
+- [Slow nodes beside a site's loss](slow-nodes-at-a-loss.md) (0.6.0)
 - [Five old misses under load](old-misses-under-load.md) (0.5.1)
 - [A starved node kept its duties](relief.md) (0.5.1)
 
@@ -518,7 +519,7 @@ Entries from before 0.5.0 use these names:
 - [In a fabric that had grown from one site, restarts without etcd reset a host's players](bugs/grown-fabric-without-etcd.md) (0.5.1)
 - [A forwarder on btrfs or ZFS kept no ledger](bugs/ledger-on-btrfs.md) (0.5.1)
 - [An older table was trusted after 200 ms of silence](bugs/older-table-after-silence.md) (0.5.1)
-- [A past quorum reset live connections](bugs/past-quorum.md) (0.5.1)
+- [Removed forwarders kept a retired host running](bugs/past-quorum.md) (0.6.0)
 - [A rolled-back move of `state_dir` was trusted](bugs/rolled-back-move.md) (0.5.1)
 - [Three slips in the agent's files](bugs/table-saved-out-of-turn.md) (0.5.1)
 - [Votes of ended connections stayed for over 25 minutes](bugs/votes-that-stayed.md) (0.5.1)
@@ -691,6 +692,9 @@ Entries from before 0.5.0 use these names:
 - [A startup forwarder dropped the answers that would have spared a client](bugs/answers-through-a-startup-forwarder.md) (0.6.0)
 - [Half of an even panel called a connection gone that had opened beyond a split](bugs/half-of-a-panel.md) (0.6.0)
 - [A connection that opened in the middle of a cut was reset with its host's others](bugs/late-handshake.md) (0.6.0)
+- [Removed forwarders kept a retired host running](bugs/past-quorum.md) (0.6.0)
+- [A host that tested no replies stayed with a filtered last resort](bugs/untested-last-resort.md) (0.6.0)
+- [Eight missed deadlines of 20,000 seeds](bugs/eight-missed-deadlines.md) (0.6.0)
 - [`status` said that a site could be lost when it could not know](bugs/status-and-etcd.md) (0.3.0)
 - ["Can lose a site" said yes of the only relay](bugs/status-and-relays.md) (0.4.0)
 - [`status` said "no quorum" for a moment after a site's loss](bugs/status-while-seats-move.md) (0.4.0)
