@@ -12,15 +12,15 @@ class OwnRoute {
   explicit OwnRoute(Node& node) : node_(node) {}
 
   void on_local_view();
-  // Sets Node::is_cut_off, and is_heard().
+  // Sets Node::is_cut_off, and may_be_preferred().
   void review();
   // The monitors hear this forwarder and it hears the hosts, or that ended too lately to be more than a
-  // stall.
-  bool is_heard() const { return is_heard_; }
+  // stall. And it has had the time to copy the votes that it missed in a cut.
+  bool may_be_preferred() const { return is_heard_ && node_.clocks.awake() >= returns_at_; }
 
   void serialize(Archive& archive) {
     archive(viewed_at_, excused_until_, out_of_touch_since_, packets_, player_heard_at_, unserved_since_,
-            unheard_since_, is_heard_, node_.is_cut_off);
+            unheard_since_, returns_at_, is_heard_, node_.is_cut_off);
   }
 
  private:
@@ -37,6 +37,7 @@ class OwnRoute {
   Time player_heard_at_{};
   std::optional<Time> unserved_since_;  // One of them has come, though no peer is heard.
   std::optional<Time> unheard_since_;
+  std::optional<Time> returns_at_;  // None until it has first been in touch.
   bool is_heard_ = false;
 };
 
