@@ -117,6 +117,7 @@ Entries from before 0.5.0 use these names:
 - [A stay rests on what the client's packets show](seen-stays.md) (0.3.0), superseded by [A UDP flow that is cut off gets no error](no-guess-in-a-split.md)
 - [A site that has sent its clients away knows that they may have left](sent-away.md) (0.4.0)
 - [A cut-off site that serves its own players](short-cuts.md) (0.5.0)
+- [A site waits before it takes its players back](return-after-a-cut.md) (0.6.0)
 - [Two faults at once](two-faults.md) (0.1.0)
 - [Trying to keep a lone site's hosts running](fence-without-a-clock.md) (0.5.1)
 - [Keeping hosts running while forwarders wait for etcd](reprieves.md) (0.6.0)
