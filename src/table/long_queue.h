@@ -17,6 +17,8 @@ class LongQueue {
 
   LongQueue() : LongQueue(0) {}
   explicit LongQueue(uint64_t first_id) : first_id_(first_id), end_id_(first_id) {}
+  LongQueue(LongQueue&&) noexcept = default;
+  LongQueue& operator=(LongQueue&&) noexcept = default;
 
   bool empty() const { return first_id_ == end_id_; }
   size_t size() const { return end_id_ - first_id_; }

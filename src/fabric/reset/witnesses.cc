@@ -234,11 +234,11 @@ Time Witnesses::tick() {
     if (!drop_old(id, host, host.witnessed, kept_for) || !drop_old(id, host, host.briefed, kAnswerDue))
       review_at_ = pace_.opens_at() + 1ms;
   }
-  const auto done = std::remove_if(hosts_.begin(), hosts_.end(), [&](const auto& one) {
+  const auto done = std::ranges::remove_if(hosts_, [&](const auto& one) {
     const auto& [id, host] = one;
     return host.witnessed.empty() && host.briefed.empty() && (host.uncounted == 0 || node_.peers.alive(id));
   });
-  hosts_.erase(done, hosts_.end());
+  hosts_.erase(done.begin(), done.end());
   invariant(!hosts_.empty() || copies_ == 0, "no client waits, so none is counted");
   return review_at_;
 }
