@@ -39,7 +39,7 @@ def cpu_us(processes: list[int]) -> float:
     """It includes the kernel's work on their packets, which a virtual link does in the sender's thread."""
     total_ns = 0
     for process in processes:
-        for task in Path(f"/proc/{process}/task").iterdir():
+        for task in Path(f"/proc/{process}/task").glob("*"):
             with contextlib.suppress(OSError):
                 total_ns += int((task / "schedstat").read_text().split()[0])
     return total_ns / 1000

@@ -15,10 +15,9 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "tests" / "kernel"))
-from harness import PROGRAM, Lab, wait_until  # noqa: E402
+from harness import PROGRAM, Lab, bypass_relay, wait_until  # noqa: E402
 
 LOAD = Path(PROGRAM).with_name("flow_load")
-ROUTER = "198.18.0.1"
 HOSTS_A_SITE = 2
 TOPOLOGY = f"""
 [topology]
@@ -30,18 +29,6 @@ site_rtt_ms = 20
 STEP_MS = 100  # Of flow_load's lines.
 CALM_STEPS = 10
 Step = dict[str, float]
-
-
-def bypass_relay(lab: Any) -> None:
-    """The thread that delays what goes between sites cannot carry the kernel's tunnels too."""
-    rules = [
-        f"udp dport {lab.fabric_port(host, 'wan_address')} ip daddr set {host['address']}"
-        f" udp dport set {lab.fabric_port(host, 'address')} accept;"
-        for host in lab.info["backends"]
-    ]
-    hook = f"type filter hook prerouting priority raw; ip daddr != {ROUTER} accept; @th,64,8 < 0x80 accept;"
-    lab.run("router", "nft", f"table ip tunnels {{ chain in {{ {hook} {' '.join(rules)} }}; }}")
-    lab.run("router", "sysctl", *(f"net.ipv4.conf.{name}.send_redirects=0" for name in ("all", "sites")))
 
 
 def prepare(lab: Any, target: str) -> None:

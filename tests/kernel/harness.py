@@ -28,6 +28,7 @@ CLONE_NEWNET = 0x40000000
 IP_LOCAL_PORT_RANGE = 51
 PORTS_OF_A_SOCKET = 8
 ECHO_PORT = 7000
+ROUTER = "198.18.0.1"
 TUN = "flowfabric0"
 TRIAL = b"are you there? "  # It begins a datagram whose answer may come late, or never.
 
@@ -330,6 +331,18 @@ class BgpLab(Lab):
         return subprocess.check_output(
             ["birdc", "-s", path.name, words], cwd=path.parent, text=True, timeout=60
         )
+
+
+def bypass_relay(lab: Lab) -> None:
+    """The thread that delays what goes between sites cannot carry many tunnels, and joins them into runs."""
+    rules = [
+        f"udp dport {lab.fabric_port(host, 'wan_address')} ip daddr set {host['address']}"
+        f" udp dport set {lab.fabric_port(host, 'address')} udp checksum set 0 accept;"
+        for host in lab.info["backends"]
+    ]
+    hook = f"type filter hook prerouting priority raw; ip daddr != {ROUTER} accept; @th,64,8 < 0x80 accept;"
+    lab.run("router", "nft", f"table ip tunnels {{ chain in {{ {hook} {' '.join(rules)} }}; }}")
+    lab.run("router", "sysctl", *(f"net.ipv4.conf.{name}.send_redirects=0" for name in ("all", "sites")))
 
 
 def is_answered(udp: socket.socket) -> bool:
