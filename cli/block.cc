@@ -1,7 +1,10 @@
 // `block add`, `block list` and `block remove`.
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
+
+#include <fstream>
 
 #include "commands.h"
 #include "control/block_list.h"
@@ -15,6 +18,7 @@ namespace {
 struct BlockOptions {
   std::string service;
   std::optional<std::string> length;
+  std::string file;
 };
 
 Prefix read_network(const std::string& text) {
@@ -26,6 +30,25 @@ Prefix read_network(const std::string& text) {
                     text));
   }
   return *network;
+}
+
+// One on each line, where `#` begins a comment.
+Networks read_networks(const std::string& path) {
+  std::ifstream file(path);
+  Networks networks;
+  int number = 1;
+  for (std::string line; std::getline(file, line); ++number) {
+    line.resize(std::min(line.size(), line.find('#')));
+    absl::StripAsciiWhitespace(&line);
+    try {
+      if (!line.empty()) networks.insert(read_network(line));
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}:{}: {}", path, number, error.what()));
+    }
+  }
+  if (!file.eof()) throw InputError(fmt::format("cannot read {}", path));
+  if (networks.empty()) throw InputError(fmt::format("{} names no network", path));
+  return networks;
 }
 
 Duration read_block_length(const std::string& text) {
@@ -62,14 +85,20 @@ nlohmann::json block_in_words(const BlockRecord& block) {
 }
 
 void add_to_block_list(Session& session, const BlockOptions& options) {
-  BlockRecord block{read_network(session.options.target), options.service};
+  if (options.file.empty() == session.options.target.empty())
+    throw InputError("give either an address or network, or --file");
+  const Networks networks =
+      options.file.empty() ? Networks{read_network(session.options.target)} : read_networks(options.file);
+  BlockRecord block{.service = options.service};
   if (options.length)
     block.until = std::chrono::ceil<std::chrono::seconds>(wall_clock() + read_block_length(*options.length));
-  block = add_block(session.operations, block);
-  const nlohmann::json words = block_in_words(block);
-  session.report(fmt::format("{} is blocked from {} until {}", cell_text(words["prefix"]),
-                             cell_text(words["service"]), cell_text(words["until"])),
-                 block_row(block));
+  const std::vector<BlockRecord> added = add_blocks(session.operations, networks, block);
+  const nlohmann::json words = block_in_words(added.front());
+  const std::string subject =
+      added.size() == 1 ? cell_text(words["prefix"]) + " is" : fmt::format("{} networks are", added.size());
+  session.report(fmt::format("{} blocked from {} until {}", subject, cell_text(words["service"]),
+                             cell_text(words["until"])),
+                 options.file.empty() ? block_row(added.front()) : nlohmann::json{{"added", added.size()}});
 }
 
 void remove_from_block_list(Session& session, const BlockOptions& options) {
@@ -92,18 +121,20 @@ void add_block_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("block", "Keep networks away from the game servers");
   group.require_subcommand(1);
   const auto options = std::make_shared<BlockOptions>();
-  const auto add = [&](const char* name, const char* description, auto run) {
+  const auto add = [&](const char* name, const char* description, auto run, bool needs_target) {
     OperatorCommand command = add_operator_command(
         group, name, description, [options, run](Session& session) { run(session, *options); });
-    command.target("An address, or a network like 192.0.2.0/24");
+    command.target("An address, or a network like 192.0.2.0/24", needs_target);
     command->add_option("--service", options->service, "Default: every service")
         ->check([](const std::string& text) { return is_plain_name(text) ? "" : "not a name"; });
     return command;
   };
-  add("add", "Refuse a network's new connections, and drop its open ones' packets", add_to_block_list)
-      ->add_option("--for", options->length,
-                   "How long, like 90s, 15m, 1h or 7d. Default: until it is removed");
-  add("remove", "End a block", remove_from_block_list);
+  const OperatorCommand adding = add(
+      "add", "Refuse a network's new connections, and drop its open ones' packets", add_to_block_list, false);
+  adding->add_option("--for", options->length,
+                     "How long, like 90s, 15m, 1h or 7d. Default: until it is removed");
+  adding->add_option("--file", options->file, "In place of TARGET: a file with one on each line");
+  add("remove", "End a block", remove_from_block_list, true);
   add_operator_command(group, "list", "Show the blocks in force", show_block_list);
 }
 

@@ -1,5 +1,7 @@
 #include "control/block_list.h"
 
+#include <ranges>
+
 #include "control/registry/operator.h"
 #include "control/registry/stored_value.h"
 #include "control/services/record.h"
@@ -8,7 +10,7 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMostBlocksErased = 100;  // A transaction has 128 steps at most.
+constexpr size_t kMostBlocksAtOnce = 60;  // So many are put, and as many erased: a transaction has 128 steps.
 
 struct StoredBlocks {
   explicit StoredBlocks(Operator& operations) {
@@ -44,6 +46,16 @@ struct StoredBlocks {
     return keys;
   }
 
+  void require_room(std::span<const Prefix> networks, const std::string& service) const {
+    Networks fresh(networks.begin(), networks.end());
+    for (const auto& [key, block] : in_force) {
+      if (block.service == service) fresh.erase(block.network);
+    }
+    if (!fresh.empty() && in_force.size() + fresh.size() > kMaxBlocks)
+      throw Refused(fmt::format("the list has {} blocks, and takes {}; remove some, or block a wider network",
+                                in_force.size(), kMaxBlocks));
+  }
+
   std::vector<std::string> service_names() const {
     std::vector<std::string> names;
     for (const Service& service : services) {
@@ -56,7 +68,7 @@ struct StoredBlocks {
   // this request. Some of the blocks that have ended are erased as well.
   bool write(Operator& operations, etcd::Txn txn, std::vector<std::string> erased) const {
     erased.insert(erased.end(), ended.begin(), ended.end());
-    erased.resize(std::min(erased.size(), kMostBlocksErased));
+    erased.resize(std::min(erased.size(), kMostBlocksAtOnce));
     for (const std::string& key : erased) txn.erase(key);
     txn.if_modified_at(operations.keys().services(), services_at);
     const std::string key = operations.keys().fence_of_blocks();
@@ -104,24 +116,33 @@ std::vector<BlockRecord> list_blocks(Operator& operations) {
   return blocks;
 }
 
-BlockRecord add_block(Operator& operations, const BlockRecord& asked) {
-  for (;;) {
+std::vector<BlockRecord> add_blocks(Operator& operations, const Networks& networks, BlockRecord terms) {
+  std::vector<BlockRecord> added;
+  for (std::vector<Prefix> left(networks.rbegin(), networks.rend()); !left.empty();) {
     StoredBlocks stored(operations);
     require_upgraded(stored.fabric);
-    BlockRecord block = stored.as_of_now(asked);
-    if (!block.has_service) {
-      throw InputError(fmt::format("no service is named {:?}; the services are {}", asked.service,
+    terms = stored.as_of_now(terms);
+    if (!terms.has_service) {
+      throw InputError(fmt::format("no service is named {:?}; the services are {}", terms.service,
                                    fmt::join(stored.service_names(), ", ")));
     }
-    std::vector<std::string> replaced = stored.keys_of(block);
-    if (stored.in_force.size() >= kMaxBlocks && replaced.empty())
-      throw Refused(fmt::format("the list has {} blocks; remove some, or block a wider network", kMaxBlocks));
-    const std::string key =
-        fmt::format("{}{}/{}", operations.keys().blocks(), block.network.to_string(), block.service);
-    std::erase(stored.ended, key);
-    std::erase(replaced, key);
-    if (stored.write(operations, etcd::Txn().put(key, encode(block)), replaced)) return block;
+    stored.require_room(left, terms.service);
+    etcd::Txn txn;
+    std::vector<std::string> replaced;
+    std::vector<BlockRecord> some;
+    for (const Prefix& network : left | std::views::reverse | std::views::take(kMostBlocksAtOnce)) {
+      terms.network = network;
+      const std::string key =
+          fmt::format("{}{}/{}", operations.keys().blocks(), network.to_string(), terms.service);
+      std::ranges::remove_copy(stored.keys_of(terms), std::back_inserter(replaced), key);
+      std::erase(stored.ended, key);
+      txn.put(key, encode(some.emplace_back(terms)));
+    }
+    if (!stored.write(operations, txn, replaced)) continue;
+    added.insert(added.end(), some.begin(), some.end());
+    left.resize(left.size() - some.size());
   }
+  return added;
 }
 
 void remove_blocks(Operator& operations, const Prefix& network, const std::string& service) {

@@ -2,6 +2,8 @@
 // for each block: a change sends the nodes only that one.
 #pragma once
 
+#include <set>
+
 #include "control/etcd/gateway.h"
 #include "membership/block.h"
 
@@ -19,14 +21,22 @@ struct BlockRecord {
   Block on_own_clock() const;
 };
 
+struct ByAddress {
+  bool operator()(const Prefix& a, const Prefix& b) const {
+    return std::tie(a.address.bytes, a.bits) < std::tie(b.address.bytes, b.bits);
+  }
+};
+using Networks = std::set<Prefix, ByAddress>;
+
 std::string encode(const BlockRecord& block);
 // Throws Refused for an unknown format or a damaged value.
 BlockRecord decode_block(const etcd::Entry& entry);
 
 // These block, and throw if etcd does not answer or the change cannot be made.
 std::vector<BlockRecord> list_blocks(Operator& operations);
-// It replaces a block of the same network and service. Returns it with the service's present name.
-BlockRecord add_block(Operator& operations, const BlockRecord& asked);
+// Each replaces a block of the same network and service. Returns them with the service's present name. None
+// is added unless the list has room for all, but a failure of etcd may leave the first ones added.
+std::vector<BlockRecord> add_blocks(Operator& operations, const Networks& networks, BlockRecord terms);
 // With no `service`, every block of just that network.
 void remove_blocks(Operator& operations, const Prefix& network, const std::string& service);
 

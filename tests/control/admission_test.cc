@@ -150,7 +150,7 @@ TEST_F(UpgradeTest, AForwarderRegistersOnlyOnceMostHostsAreUpgraded) {
 
 TEST_F(UpgradeTest, NoBlockIsConfirmedBeforeItHasEnded) {
   Operator operations(forwarder(), 60s);
-  EXPECT_THROW(add_block(operations, {Prefix::parse("10.0.0.0/8").value()}), Refused);
+  EXPECT_THROW(add_blocks(operations, {Prefix::parse("10.0.0.0/8").value()}, {}), Refused);
 }
 
 TEST_F(UpgradeTest, RetiringAnAbsentHostLetsTheForwardersIn) {

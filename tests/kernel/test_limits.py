@@ -127,6 +127,20 @@ def test_bad_input_is_refused_and_changes_nothing(lab: Lab, line: str) -> None:
     assert listed(lab) == []
 
 
+def test_a_file_of_blocks_is_added_whole_or_not_at_all(lab: Lab, tmp_path: Path) -> None:
+    file = tmp_path / "abusers"
+    networks = [f"100.{64 + number // 256}.{number % 256}.0/24" for number in range(4097)]
+    for lines, status in ([*networks[:9], "100.64.0.1/24"], 2), (["# Nobody."], 2), (networks, 1):
+        file.write_text("\n".join(lines))
+        assert operate(lab, "block", "add", "--file", str(file)).returncode == status
+        assert listed(lab) == []
+    file.write_text("# Twice over.\n" + " # Why.\r\n".join(networks[:150] * 2))
+    change_blocks(lab, "add", "--file", str(file))
+    assert sorted(listed(lab)) == sorted((network, None) for network in networks[:150])
+    change_blocks(lab, "add", "--file", str(file), "--for", "1s")
+    wait_until(lambda: listed(lab) == [], "they end")
+
+
 def test_a_timed_block_ends_by_itself(lab: Lab) -> None:
     change_blocks(lab, "add", BLOCKED, "--service", "game")
     assert listed(lab) == [(f"{BLOCKED}/32", "game")]
