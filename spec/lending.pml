@@ -8,20 +8,22 @@
 #define NO_RECHECK 2
 #define READ_BEFORE_REMOVAL 3
 #define PLAIN_STORE 4
+#define ENDLESS_RENEWAL 5
 #ifndef MUTANT
 #define MUTANT 0
 #endif
 
 #define LEASE 1
+#define RENEWAL 1      /* The echoes may add so much. */
 #define FENCE 3        /* After so long a silence, the host's holds have ended. */
 #define SECOND_START 9 /* Hold 2's sequence number. */
 
-byte now, heard, until;
+byte now, heard, until, last;
 byte version, key, number; /* The slot. */
 byte stored;               /* Hold 1's number in the agent's table. */
 bool taken_back;
 
-inline turn() { atomic { if :: now - heard < FENCE -> heard = now; until = now + LEASE :: else fi } }
+inline turn() { atomic { if :: now - heard < FENCE -> heard = now; until = now + LEASE; last = until + RENEWAL :: else fi } }
 
 active proctype agent() {
   key = 1;
@@ -50,8 +52,16 @@ end:
   od
 }
 
+/* The kernel answers a monitor, which may ask at any time. */
+active proctype echo() {
+end:
+  do
+  :: atomic { now < until && (until < last || MUTANT == ENDLESS_RENEWAL) && until <= now + LEASE -> until++ }
+  od
+}
+
 active [LENDING] proctype program() {
-  byte seen, before, mine = _pid;
+  byte seen, before, mine = _pid - 1;
   bool had_ended, moved;
   atomic {
     had_ended = taken_back || now - heard >= FENCE;

@@ -96,7 +96,7 @@ local MESSAGES = {
   { "Lost", "id tries flow:flow ack host" },
   { "Finding", "id tries is_proved isns:Isns" },
   { "GetPass", "has_kernel" },
-  { "Pass", "pass is_fit answers_tunnel" },
+  { "Pass", "pass is_fit heard_ports" },
   { "Reply", "pass packet:packet" },
   { "GetNetworks", "is_new" },
   { "Networks", "at bits:bytes" },

@@ -29,11 +29,11 @@ bpf::FlowKey question_of(const Flow& flow, const bpf::Target& target, uint32_t s
 
 }  // namespace
 
-FlowNotes::FlowNotes(const BpfObject& programs, bpf::HostState& state)
+FlowNotes::FlowNotes(BpfObject& programs, Inheritance& inheritance, bpf::HostState& state)
     : state_(state),
       ports_(programs.map<bpf::PortKey, bool>("targeted_ports_map")),
-      flows_(programs.map<bpf::FlowKey, bpf::FlowTarget>("flow_targets_map")),
-      questions_(programs.map<bpf::FlowKey, bpf::Question>("questions_map")),
+      flows_(programs, inheritance, "flow_targets"),
+      questions_(programs, inheritance, "questions"),
       servers_(programs.map<bpf::PortKey, bool>("servers_map")),
       news_(programs.map<uint32_t, bpf::FlowNews>("flow_news_map")),
       dropped_(programs.map<bpf::FlowKey, bpf::Drops>("dropped_map")),

@@ -4,8 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "host/growing_map.h"
 #include "host/host_keys.h"
-#include "io/bpf_object.h"
 #include "packet/time.h"
 #include "table/shared_slots.h"
 
@@ -21,7 +21,17 @@ class FlowNotes {
     uint16_t seen_port = 0;
   };
 
-  FlowNotes(const BpfObject& programs, bpf::HostState& state);
+  FlowNotes(BpfObject& programs, Inheritance& inheritance, bpf::HostState& state);
+
+  void take_over() const {
+    flows_.take_over();
+    questions_.take_over();
+  }
+  // Each call takes a step. A TCP connection has notes only on a host with targets.
+  void grow_for(size_t udp_flows, size_t all_flows, Time now) {
+    flows_.grow_for(are_in_use() ? all_flows : 0, now);
+    questions_.grow_for(are_in_use() ? all_flows : udp_flows, now);
+  }
 
   // Or no flow has had a target since the maps were made.
   bool are_in_use() const { return load_once(state_.has_targets) != 0; }
@@ -60,8 +70,8 @@ class FlowNotes {
  private:
   bpf::HostState& state_;
   BpfMap<bpf::PortKey, bool> ports_;
-  BpfMap<bpf::FlowKey, bpf::FlowTarget> flows_;
-  BpfMap<bpf::FlowKey, bpf::Question> questions_;
+  GrowingMap<bpf::FlowKey, bpf::FlowTarget> flows_;
+  GrowingMap<bpf::FlowKey, bpf::Question> questions_;
   BpfMap<bpf::PortKey, bool> servers_;
   BpfMap<uint32_t, bpf::FlowNews> news_;
   BpfMap<bpf::FlowKey, bpf::Drops> dropped_;

@@ -37,8 +37,7 @@ absl::flat_hash_set<IpAddress> take_narrow_paths(const BpfObject& programs) {
 
 }  // namespace
 
-HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
-                     std::span<Hold> holds)
+HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance, KeptHolds holds)
     : tun_(tun),
       services_(config.settings.services),
       anycast_(addresses_of(services_)),
@@ -47,7 +46,7 @@ HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& in
       programs_({ff_bpf_host, ff_bpf_host_end}, {{"anycast_map", kMostAnycastAddresses}}, inheritance,
                 HoldTables::make_map(1).get()),
       hold_tables_(programs_, inheritance, config.settings.max_flows),
-      servers_(config, programs_, state_),
+      servers_(config, programs_, inheritance, state_),
       source_rules_(services_, is_successor_, config.agent.state_dir),
       socket_lookups_(attach_socket_lookup(programs_.program("delivering"))) {
   for (const IpAddress& address : anycast_) programs_.map<IpAddress, uint8_t>("anycast_map").put(address, 0);

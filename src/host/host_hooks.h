@@ -25,8 +25,8 @@ namespace ff {
 
 class HostHooks {
  public:
-  // `holds` are those that the last agent left. Throws if the programs cannot be loaded.
-  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance, std::span<Hold> holds);
+  // Throws if the programs cannot be loaded.
+  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance, KeptHolds holds);
 
   // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
   std::optional<NetworkFault> restore();

@@ -26,14 +26,23 @@ bool has_udp(const MachineServices& services, ServicePort port) {
          std::ranges::count(services.in_force[port.service].protocols, Protocol::kUdp) > 0;
 }
 
+size_t estimate_udp_flows(std::span<const Hold> holds) {
+  const size_t step = holds.size() / 512 + 1;
+  size_t flows = 0;
+  for (size_t at = 0; at < holds.size(); at += step)
+    flows += holds[at].id != HoldId::kNone && !holds[at].flow.is_tcp() ? step : 0;
+  return flows;
+}
+
 }  // namespace
 
 using bpf::Origin;
 
-HostServers::HostServers(const Config& config, const BpfObject& programs, bpf::HostState& state)
+HostServers::HostServers(const Config& config, BpfObject& programs, Inheritance& inheritance,
+                         bpf::HostState& state)
     : state_dir_(config.agent.state_dir),
       services_{config.settings.services},
-      notes_(programs, state),
+      notes_(programs, inheritance, state),
       listeners_(state),
       watch_(state_dir_, programs),
       anycast_(addresses_of(services_.in_force)) {}
@@ -45,7 +54,8 @@ void HostServers::load() {
   redirected_.load();
 }
 
-void HostServers::resume(const Config& config, std::span<Hold> holds) {
+void HostServers::resume(const Config& config, KeptHolds kept) {
+  const std::span<Hold> holds = kept.records;
   load();
   // A reboot leaves the files, and a blank table.
   if (holds.empty()) {
@@ -60,16 +70,16 @@ void HostServers::resume(const Config& config, std::span<Hold> holds) {
     if (hold.id != HoldId::kNone && hold.server_number > ServerRecord::kClaimedAsAsked)
       records_.keep_number(bpf::port_of(hold.flow), hold.server_number);
   }
-  if (!holds.empty() && (forwards(true) || forwards(false))) bind_masqueraded(holds);
+  if (kept.name_no_server && (forwards(true) || forwards(false))) bind_masqueraded(holds);
   records_.for_each([&](const ServerRecord& record) { notes_.add_port(record.port, record.target); });
   std::vector<FlowNotes::Led> flows;
-  for (const Hold* hold : latest_udp_holds(holds, bpf::kMostKnownFlows)) {
+  for (const Hold* hold : latest_udp_holds(holds, bpf::kFirstKnownFlows)) {
     if (const std::optional<bpf::Target> target = target_of(*hold)) flows.push_back(way_of(*hold, *target));
   }
   notes_.remind(flows);
 }
 
-// Version 0.5.0 did not note such a flow's server.
+// Version 0.5.0 did not note such a flow's server. It takes long on a host that tracks many flows.
 void HostServers::bind_masqueraded(std::span<Hold> holds) {
   absl::flat_hash_map<Flow, TrackedFlow> all;
   tracked_.for_each_masqueraded([&](const TrackedFlow& one) { all[one.flow] = one; });
@@ -112,6 +122,7 @@ void HostServers::name(const NamedTargets& named) {
   list_watched();
   const bool is_first = !std::exchange(is_named_, true);
   if (is_first) {
+    notes_.take_over();
     remove_older_targets(state_dir_);
     // This process's claim book may have heard their successors already.
     went_unseen_ = watch_.start(watched_);
@@ -600,10 +611,12 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
   lead_back(find_hold, asked_since);
   if (now - mended_at_ >= kBetweenMendings) {
     mended_at_ = now;
+    udp_flows_ = estimate_udp_flows(holds);
     records_.mend_file();
     marks_.mend_file();
     redirected_.mend_file();
   }
+  notes_.grow_for(udp_flows_, holds.size(), now);
   if (now - tidied_at_ >= kBetweenTidyings && !records_.empty()) {
     tidied_at_ = now;
     marks_.forget_ended(find_hold);

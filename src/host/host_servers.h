@@ -8,6 +8,7 @@
 #include "control/config/config.h"
 #include "host/flow_marks.h"
 #include "host/flow_notes.h"
+#include "host/kept_holds.h"
 #include "host/machine_services.h"
 #include "host/own_listeners.h"
 #include "host/redirected_flows.h"
@@ -21,10 +22,10 @@ class HostServers {
  public:
   using FindHold = absl::FunctionRef<Hold*(const Flow&)>;
 
-  HostServers(const Config& config, const BpfObject& programs, bpf::HostState& state);
+  HostServers(const Config& config, BpfObject& programs, Inheritance& inheritance, bpf::HostState& state);
 
-  // For an agent with new maps, before its programs are attached. `holds` are the records of its table.
-  void resume(const Config& config, std::span<Hold> holds);
+  // For an agent with new maps, before its programs are attached.
+  void resume(const Config& config, KeptHolds kept);
   // Throws unless a successor would find every server in state_dir.
   void require_written() const {
     if (records_.empty()) return;
@@ -157,6 +158,7 @@ class HostServers {
   bool has_changes_ = false;
   bool has_first_targets_ = false;  // Some of those ports may have got one.
   Time mended_at_{};
+  size_t udp_flows_ = 0;  // About.
   Time tidied_at_{};
   absl::flat_hash_map<HoldId, Loss> losses_;
   absl::flat_hash_map<HoldId, Loss> waiting_;    // When each first sent to its silent server.

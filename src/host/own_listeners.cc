@@ -43,13 +43,13 @@ void OwnListeners::meet_group(const Endpoint& server, const UdpListener& listene
   constexpr size_t kLargestGroup = 1024;
   absl::flat_hash_set<uint32_t>& group = groups_[server];
   if (group.contains(listener.cookie) || !group_lists_.take(clock_now())) return;
-  const std::vector<UdpListener> all = listeners_.all_at(server.port);
+  const std::vector<UdpListener> all = listeners_.unconnected_at(server.port);
   if (group.size() > kLargestGroup ||
       std::ranges::none_of(all, [&](const UdpListener& one) { return group.contains(one.cookie); }))
     group.clear();
   group.insert(listener.cookie);
   for (const UdpListener& one : all) {
-    if (one.peer.port == 0 && one.address == listener.address) group.insert(one.cookie);
+    if (one.address == listener.address) group.insert(one.cookie);
   }
 }
 

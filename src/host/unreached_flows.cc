@@ -45,7 +45,8 @@ bpf::DropReasons read_reasons() {
 UnreachedFlows::UnreachedFlows(const BpfObject& programs)
     : dropped_(programs.map<bpf::FlowKey, bpf::Drops>("dropped_map")),
       no_socket_(programs.map<bpf::FlowKey, bool>("no_socket_map")) {
-  for (const char* name : {"dropped_map", "no_socket_map", "questions_map", "watched_map"})
+  for (const char* name : {"dropped_map", "no_socket_map", "first_questions_map", "more_questions_map",
+                           "count_questions_map", "watched_map"})
     programs.pass_on(name, shared_maps_);
 }
 

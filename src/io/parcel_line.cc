@@ -15,7 +15,7 @@
 namespace ff {
 namespace {
 
-constexpr size_t kMostDescriptors = 64;
+constexpr size_t kMostDescriptors = 128;
 
 // The name is abstract: it needs no file, and goes with its socket.
 template <typename Call>

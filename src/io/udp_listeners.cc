@@ -45,12 +45,12 @@ std::optional<UdpListener> UdpListeners::find(const Endpoint& server, uint32_t d
   return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
-std::vector<UdpListener> UdpListeners::all_at(uint16_t port) const {
+std::vector<UdpListener> UdpListeners::list(uint16_t port, uint32_t states) const {
   std::vector<UdpListener> found;
   for (const uint8_t family : {AF_INET, AF_INET6}) {
     ask({.sdiag_family = family,
          .sdiag_protocol = IPPROTO_UDP,
-         .idiag_states = UINT32_MAX,
+         .idiag_states = states,
          .id = {.idiag_sport = htons(port)}},
         NLM_F_DUMP, found);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <linux/inet_diag.h>
+#include <netinet/tcp.h>
 
 #include <optional>
 #include <vector>
@@ -24,10 +25,12 @@ class UdpListeners {
 
   // One that takes new clients' datagrams there, if they come in by that device.
   std::optional<UdpListener> find(const Endpoint& server, uint32_t device = 0) const;
-  // At any address. This is slow.
-  std::vector<UdpListener> all_at(uint16_t port) const;
+  // At any address. These are slow, and the first is slower by as much as it finds more.
+  std::vector<UdpListener> all_at(uint16_t port) const { return list(port, UINT32_MAX); }
+  std::vector<UdpListener> unconnected_at(uint16_t port) const { return list(port, 1U << TCP_CLOSE); }
 
  private:
+  std::vector<UdpListener> list(uint16_t port, uint32_t states) const;
   void ask(const inet_diag_req_v2& request, uint16_t flags, std::vector<UdpListener>& found) const;
 
   Descriptor socket_;

@@ -166,6 +166,7 @@ inline int drop_displaced(WatchedPacket& packet) {
 inline int delivering_locally(bpf_sk_lookup* lookup) {
   Hand* hand = hands.find(0);
   WatchedPacket* packet = watched.find(0);
+  if (hand != nullptr) hand->has_met_lookup = true;
   if (hand == nullptr || hand->is_asking || packet == nullptr) return SK_PASS;
   const bool is_tcp = lookup->protocol == headers::kTcp;
   const Endpoint client{address_of(*lookup, lookup->remote_ip4, lookup->remote_ip6),

@@ -2,6 +2,7 @@
 // instead, from a program that outlives the agent: see wire/kernel_echo.h.
 #pragma once
 
+#include "fabric/base/timing.h"
 #include "kernel/skb.h"
 #include "wire/kernel_echo.h"
 
@@ -10,8 +11,9 @@ BPF_MAP(echoed, uint32_t, ff::NodeId, BPF_MAP_TYPE_ARRAY, 1);
 
 namespace ff::bpf {
 
-// At a device's ingress, with the agent's address. It returns TC_ACT_UNSPEC for any other packet.
-[[gnu::noinline]] static int echoing(__sk_buff* skb, const Endpoint& agent) {
+// At a device's ingress, with the agent's address. It returns TC_ACT_UNSPEC for any other packet. An answer
+// puts the host's verdict off, so its connections may go on for as much longer.
+[[gnu::noinline]] static int echoing(__sk_buff* skb, const Endpoint& agent, SlotsControl* slots) {
   constexpr size_t kLongest = ETH_HLEN + headers::kIpv6Bytes + headers::kUdpBytes + KernelEcho::kBytes;
   Skb packet(skb);
   alignas(4) KernelEcho::Datagram datagram{};
@@ -24,6 +26,7 @@ namespace ff::bpf {
   if (!echo.is_question || host == nullptr || (*host != NodeId::kNone && *host != echo.host))
     return TC_ACT_UNSPEC;
 
+  if (slots != nullptr) slots->renew(call<BPF_FUNC_ktime_get_boot_ns, uint64_t>(), kKernelLease / 1ns);
   KernelEcho::make_answer(datagram.data());
   call<BPF_FUNC_skb_store_bytes>(skb, skb->len - sizeof(datagram), datagram.data(), sizeof(datagram),
                                  uint64_t{0});

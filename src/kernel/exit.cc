@@ -85,7 +85,7 @@ BPF_PROGRAM("tc") int relaying(__sk_buff* skb) {
       heed_warning(*own_lanes, lane);
       return TC_ACT_SHOT;
     }
-    const uint8_t mark = 1;
+    const uint8_t mark = reading->header[ReplyHeader::kKernelsMarkAt] | 1;
     call<BPF_FUNC_skb_store_bytes>(skb, skb->len - ReplyHeader::kBytes + ReplyHeader::kKernelsMarkAt, &mark,
                                    1, uint64_t{0});
     return TC_ACT_UNSPEC;

@@ -59,7 +59,9 @@ struct Hand {
   bool has_target;
   bool lacks_target;
   bool is_routine;
-  bool is_asking;  // A socket lookup is our own.
+  bool is_tied;         // See tying().
+  bool has_met_lookup;  // The program at socket lookups has run. It ends with the agent.
+  bool is_asking;       // A socket lookup is our own.
   ReplyWay reply_way;
   LentExit exit;
   SipKey exit_key;

@@ -197,8 +197,9 @@ constexpr uint32_t kMostDroppedFlows = 1 << 13;
 constexpr uint32_t kMostNewNarrowPaths = 1 << 10;
 constexpr uint32_t kMostTargets = 1 << 18;
 
-// Each packet renews its flow's entries, so a host with more flows loses only those at rest. The agent then
-// finds them again among its holds.
-constexpr uint32_t kMostKnownFlows = 1 << 17;
+// Each packet renews its flow's entries, so a full map loses those at rest. The agent then finds them again
+// among its holds. Each larger map has four times the room: see growing_map.h.
+constexpr uint32_t kFirstKnownFlows = 1 << 17;
+constexpr uint32_t kMostLargerMaps = 2;
 
 }  // namespace ff::bpf

@@ -22,6 +22,7 @@ constexpr uint32_t kToShow = 0x7fa3;
 constexpr uint32_t kShown = 0x7fa4;
 // A player's packet that needs no further step, until it has come in again: see routine.h.
 constexpr uint32_t kRoutine = 0x7fa5;
+constexpr uint32_t kRoutineTied = 0x7fa7;
 // A container's packet that is for no player, though a bridge's NAT may make it look so.
 constexpr uint32_t kLeftToHost = 0x7fa6;
 // A player's packet that keeps its destination. The other bits are those of the port that it has asked.

@@ -1,11 +1,10 @@
 // The programs at the tracepoints need this one map of questions.h, and none of the others.
 #pragma once
 
-#include "kernel/helpers.h"
-#include "kernel/host_maps.h"
+#include "kernel/growing_map.h"
 
 // By peer_of().
-BPF_MAP(questions, ff::bpf::FlowKey, ff::bpf::Question, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostKnownFlows);
+BPF_GROWING_MAP(questions, ff::bpf::FlowKey, ff::bpf::Question);
 
 namespace ff::bpf {
 

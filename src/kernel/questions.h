@@ -11,7 +11,7 @@
 
 // By server_key(): the servers whose replies to players do not show that they are such, and whether each is
 // local.
-BPF_MAP(servers, ff::bpf::PortKey, bool, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostKnownFlows / 2);
+BPF_MAP(servers, ff::bpf::PortKey, bool, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kFirstKnownFlows / 2);
 // By cookie: the wildcard sockets that name their replies' sources, as by IP_PKTINFO.
 BPF_MAP(choosers, uint64_t, bool, BPF_MAP_TYPE_LRU_HASH, 8 * ff::bpf::kRecent);
 

@@ -109,7 +109,7 @@ inline int entering_routinely(__sk_buff* skb, const Hand& hand, const HostDevice
   const Uplink& uplink = hand.flow.client.address.is_v4() ? host.v4 : host.v6;
   if (skb->ifindex != uplink.device || skb->pkt_type != PACKET_HOST)
     call<BPF_FUNC_skb_store_bytes>(skb, 0, uplink.hardware_address.data(), ETH_ALEN, uint64_t{0});
-  skb->tc_index = kRoutine;
+  skb->tc_index = hand.is_tied ? kRoutineTied : kRoutine;
   return redirect(uplink.device, BPF_F_INGRESS);
 }
 
@@ -122,6 +122,23 @@ inline int entering_routinely(__sk_buff* skb, const Hand& hand, const HostDevice
   if (glance_in_place(skb, 0, seen, watch->flow)) watch->buffer = reinterpret_cast<uint64_t>(skb);
   skb->tc_index = kAsIs | watch->flow.end.port;
   return TC_ACT_UNSPEC;
+}
+
+// In place of that, for a datagram that must not reach a device which has no program yet. Linux forwards no
+// packet that has a socket, whatever the host's NAT says.
+[[gnu::noinline]] static inline int tying(__sk_buff* skb, Hand& hand) {
+  watching_routinely(skb);
+  const WatchedPacket* watch = watched.find(0);
+  if (watch == nullptr || watch->buffer == 0) return TC_ACT_SHOT;
+  hand.flow = watch->flow;
+  hand.packet.v4 = hand.flow.end.address.is_v4();
+  set_tuple(hand, hand.flow.end);
+  bpf_sock* socket = find_socket<BPF_FUNC_sk_lookup_udp>(
+      skb, hand, hand.packet.v4 ? sizeof(hand.tuple.ipv4) : sizeof(hand.tuple.ipv6));
+  if (socket == nullptr) return TC_ACT_SHOT;
+  const long error = call<BPF_FUNC_sk_assign>(skb, socket, uint64_t{0});
+  call<BPF_FUNC_sk_release>(socket);
+  return error == 0 ? TC_ACT_UNSPEC : TC_ACT_SHOT;
 }
 
 }  // namespace ff::bpf

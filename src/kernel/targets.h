@@ -10,7 +10,7 @@
 // The ports on which some flow has a target. Their flows pass without the agent only while they have a note.
 BPF_MAP_WITH_FLAGS(targeted_ports, ff::bpf::PortKey, bool, BPF_MAP_TYPE_HASH, ff::bpf::kMostTargets,
                    BPF_F_NO_PREALLOC);
-BPF_MAP(flow_targets, ff::bpf::FlowKey, ff::bpf::FlowTarget, BPF_MAP_TYPE_LRU_HASH, ff::bpf::kMostKnownFlows);
+BPF_GROWING_MAP(flow_targets, ff::bpf::FlowKey, ff::bpf::FlowTarget);
 // By a container's address: the host's end of its link, which goes with it.
 BPF_MAP_WITH_FLAGS(target_links, ff::IpAddress, uint32_t, BPF_MAP_TYPE_HASH, 16 * ff::bpf::kRecent,
                    BPF_F_NO_PREALLOC);

@@ -38,6 +38,7 @@ inline uint32_t wire_bytes(__sk_buff* skb, const SkbHeaders& packet) {
 [[gnu::noinline]] static inline void sign_reply(__sk_buff* skb, Hand& hand) {
   ReplyWrapping& wrapping = hand.exit.wrapping;
   wrapping.header.token = wrapping.header.token_for(hand.parsed.flow, hand.exit_key);
+  wrapping.port = hand.exit.port_for(hand.parsed.flow.client.address);
   std::array<uint8_t, 2> start{};
   Skb(skb, hand.packet).load_whole(0, start);
   wrapping.dscp = dscp_of(start);
@@ -69,7 +70,8 @@ template <bool kV4>
   const ExitTable* table = exit_table.find(0);
   const Skb packet(skb, hand.packet);
   static_assert(ReplyHeader::kBytes == TunnelHeader::kBytes);
-  if (table == nullptr || packet.source != agent ||
+  if (table == nullptr || packet.source.address != agent.address ||
+      (packet.source.port ^ agent.port) >= kReplyPorts ||
       !packet.load_whole(packet.udp_payload_at(), hand.tunnel) || !ReplyHeader::begins(hand.tunnel))
     return 0;
   const NodeId named = ReplyHeader::read(hand.tunnel.data()).exit;

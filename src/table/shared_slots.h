@@ -35,8 +35,15 @@ struct SlotsControl {
   static constexpr uint32_t kCounts = 64;
 
   bool is_leased(uint64_t now_ns) const { return now_ns < load_once(until_ns); }
+  // A program may move a lease on that has not ended. The process's own word wins a race.
+  void renew(uint64_t now_ns, uint64_t for_ns) {
+    const uint64_t before = load_once(until_ns);
+    const uint64_t after = std::min(now_ns + for_ns, load_once(last_ns));
+    if (now_ns < before && before < after) __sync_val_compare_and_swap(&until_ns, before, after);
+  }
 
   uint64_t until_ns;
+  uint64_t last_ns;  // No renewal goes beyond this.
   uint64_t seed;
   uint32_t mask;                       // The number of slots, less one.
   uint32_t table;                      // Where a forwarder's programs find these slots.

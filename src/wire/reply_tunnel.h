@@ -1,6 +1,6 @@
 // What a host sends to its exit in place of a sealed datagram with a Reply message, so that the exit's kernel
-// can send the packet on. It has the addresses and ports of those datagrams, and no UDP checksum. One with no
-// packet only tries the way. This file compiles for the kernel too.
+// can send the packet on. It has the addresses and ports of those datagrams, but for the source port's last
+// bits, and no UDP checksum. One with no packet only tries the way. This file compiles for the kernel too.
 //
 //   0 kReplyMarker   1 channel   2 host's site   3 DSCP (these three only for those who watch the network)
 //   4 exit (32 bits)   8 host (32)   12 pass (32)   16 token (64)   24 the server's packet
@@ -17,9 +17,14 @@ namespace ff {
 // In the place of a sealed datagram's version.
 constexpr uint8_t kReplyMarker = 0x20 | kWireVersion;
 
+// A host's source ports, which spread its replies over paths and receive queues. Each is the agent's own,
+// with its last bits flipped by the port's number.
+constexpr uint8_t kReplyPorts = 4;
+
 struct ReplyHeader {
   static constexpr size_t kBytes = 24;
-  // The exit's kernel sets this byte of an empty tunnel, to show that it would have taken a full one.
+  // In an empty tunnel, this byte is twice its source port's number. The exit's kernel adds one, to show that
+  // it would have taken a full tunnel.
   static constexpr size_t kKernelsMarkAt = 3;
 
   static bool begins(Bytes datagram) { return datagram.size() >= kBytes && datagram[0] == kReplyMarker; }
@@ -79,9 +84,9 @@ struct ReplyWrapping {
       __builtin_memcpy(at + 8, &from.address, sizeof(IpAddress));
       __builtin_memcpy(at + 24, &to.address, sizeof(IpAddress));
     }
-    store_be(at + kIpBytes, uint32_t{from.port} << 16 | to.port);
+    store_be(at + kIpBytes, (uint32_t{from.port} ^ port) << 16 | to.port);
     store_be(at + kIpBytes + 4, udp_bytes << 16);
-    header.write(at + kIpBytes + headers::kUdpBytes, site, dscp);
+    header.write(at + kIpBytes + headers::kUdpBytes, site, packet_bytes != 0 ? dscp : 2 * port);
   }
 
   alignas(4) Endpoint from;
@@ -89,6 +94,7 @@ struct ReplyWrapping {
   SiteId site;
   uint8_t dscp;
   ReplyHeader header;
+  uint8_t port = 0;
 };
 
 }  // namespace ff

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import select
 import socket
@@ -12,6 +13,7 @@ import pytest
 from harness import TUN, Lab, assert_echoes, is_answered, processes_that_mention, read_greeting, wait_until
 from one_host import FORWARDER, HOST, both_ends, exchange, is_in_kernel, kernel_packets, one_host_lab, players
 from running_clock import Stopwatch
+from source_checks import at_switch
 from stalls import STRICT
 
 V4, V6, TCP, UDP = socket.AF_INET, socket.AF_INET6, socket.SOCK_STREAM, socket.SOCK_DGRAM
@@ -73,32 +75,51 @@ def has_stopped(node: dict[str, str]) -> bool:
 
 
 def assert_passes_until_the_lease_ends(
-    node: dict[str, str], sender: socket.socket, receiver: socket.socket
+    node: dict[str, str], sender: socket.socket, receiver: socket.socket, lease_s: float
 ) -> None:
     """For a node that has just been told to stop. No stall can make a packet pass that was sent too late."""
     stopwatch = Stopwatch()
     wait_until(lambda: has_stopped(node), "the node has stopped")
     stopped_at = time.monotonic()
     heard = []
-    while (sent_at := time.monotonic() - stopped_at) < 1.1:
+    while (sent_at := time.monotonic() - stopped_at) < lease_s + 0.2:
         sender.send(b"%f" % sent_at)
         with contextlib.suppress(ConnectionRefusedError):  # The verdict on a host that stays away.
             if select.select([receiver], [], [], 0.02)[0]:
                 heard.append(float(receiver.recv(100)))
     last_s = max(heard)
     print(f"the last passed after {last_s:.3f} s")
-    assert last_s + stopped_at - stopwatch.began_at > 0.5 - stopwatch.stood_s
-    assert last_s <= 0.9
+    assert last_s + stopped_at - stopwatch.began_at > lease_s - 0.4 - stopwatch.stood_s
+    assert last_s <= lease_s
 
 
-def test_a_frozen_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
-    with udp_flow(lab) as (server, client), lab.frozen(lab.backend(1, 0)):
-        assert_passes_until_the_lease_ends(lab.backend(1, 0), server, client)
+def test_a_frozen_agents_kernel_that_nobody_asks_passes_replies_only_until_the_lease_ends(lab):
+    with (
+        udp_flow(lab) as (server, client),
+        at_switch(lab, [f"forwarder {site} 0" for site in range(3)], "@th,64,8 & 0xe0 == 0xc0 drop"),
+        lab.frozen(lab.backend(1, 0)),
+    ):
+        assert_passes_until_the_lease_ends(lab.backend(1, 0), server, client, 0.9)
 
 
 def test_a_frozen_forwarders_kernel_tunnels_only_until_the_lease_ends(lab):
     with udp_flow(lab) as (server, client), lab.frozen(lab.info["forwarders"][0]):
-        assert_passes_until_the_lease_ends(lab.info["forwarders"][0], client, server)
+        assert_passes_until_the_lease_ends(lab.info["forwarders"][0], client, server, 0.9)
+
+
+def test_datagrams_stay_in_the_kernel_for_as_long_as_their_tunnel_fits(lab: Lab) -> None:
+    with udp_flow(lab) as (server, client):
+
+        def tunnelled(size: int) -> int:
+            before = kernel_packets(lab)[0]
+            for _ in range(5):
+                client.send(data := os.urandom(size))
+                assert server.recv(2000) == data
+                time.sleep(0.01)
+            return kernel_packets(lab)[0] - before
+
+        wait_until(lambda: tunnelled(1400) == 5, "the longest stay")
+        assert tunnelled(1401) == 0
 
 
 def test_a_killed_agents_successor_knows_its_busy_connections(lab):
@@ -293,4 +314,4 @@ def test_a_dead_agents_kernel_passes_replies_only_until_the_lease_ends(lab):
     """It comes last, since the host stays away."""
     with udp_flow(lab, replies_only=True) as (server, client):
         lab.do("agent_restart", site=1, backend=0, restart_after_ms=60_000)
-        assert_passes_until_the_lease_ends(lab.backend(1, 0), server, client)
+        assert_passes_until_the_lease_ends(lab.backend(1, 0), server, client, 4.9)

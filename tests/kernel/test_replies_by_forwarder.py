@@ -1,5 +1,6 @@
 """A host that may not send from the anycast addresses, and has `replies = "forwarder"`."""
 
+import contextlib
 import os
 import socket
 import struct
@@ -11,11 +12,14 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM, SOCK_STREAM
 
 import pytest
 from harness import (
+    ECHO_PORT,
     SMALLEST_TOPOLOGY,
+    TRIAL,
     Lab,
     assert_echoes,
     is_answered,
     processes_that_mention,
+    readable,
     receive_exactly,
     wait_until,
 )
@@ -183,6 +187,31 @@ def test_replies_go_sealed_while_the_network_drops_tunnels(lab: Lab) -> None:
         with at_switch(lab, [HOST], "udp checksum 0 drop", name="middlebox"):
             wait_until(lambda: all(map(answers, sockets)), "the players are answered")
         wait_for_kernels(lab, lambda: play(sockets), replies=40)
+
+
+def test_replies_leave_from_several_ports_and_avoid_those_that_the_network_drops(lab: Lab) -> None:
+    own = int(lab.fabric_port(lab.backend(1, 0), "address"))
+
+    def ports_in_use() -> set[int]:
+        with lab.open(socket.AF_PACKET, SOCK_DGRAM, socket.htons(ETH_P_ALL), place=HOST) as capture:
+            ports = set()
+            for player in crowd:
+                player.send(data := TRIAL + os.urandom(8))
+                while readable([capture], 0.2):
+                    if (seen := capture.recv(2000)).endswith(data) and seen[OUTER_BYTES] == REPLY_MARKER:
+                        ports.add(int.from_bytes(seen[20:22]))
+                        break
+            return ports
+
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(lab.open(AF_INET, SOCK_DGRAM)) for _ in range(24)]
+        for number, player in enumerate(crowd):
+            player.bind((f"203.0.113.{number + 3}", 0))
+            player.connect((lab.vips[AF_INET], ECHO_PORT))
+        wait_until(lambda: ports_in_use() == {own ^ number for number in range(4)}, "all ports are used", 60)
+        with at_switch(lab, [HOST], f"udp sport {own ^ 1} drop", name="bundle"):
+            wait_until(lambda: own ^ 1 not in ports_in_use(), "the broken port is left")
+            wait_for_kernels(lab, lambda: list(map(exchange, crowd)), replies=len(crowd))
 
 
 def test_a_host_whose_exits_are_behind_the_check_too_finds_one_that_is_not(tmp_path: Path) -> None:

@@ -58,7 +58,9 @@ static_assert(2 * kLongestTrip + kBeat <= kMonitorWarmUp);
 // The kernel passes packets for so long after its node's last turn. Replies stop before a verdict's resets
 // leave.
 constexpr Duration kKernelLease = kOutageAllowed - 2 * kBeat;
-static_assert(kKernelLease < kDeadAfter && kKernelLease < kMargin);
+// The echoes that put a host's verdict off renew that lease, by so much in all.
+constexpr Duration kKernelRenewal = kStallAllowed - kOutageAllowed;
+static_assert(kKernelLease < kDeadAfter && kKernelLease + kKernelRenewal < kMargin);
 
 // A client's first timeout is three times its handshake, and no nudge works before it. A site whose votes are
 // later than this sends its players elsewhere.

@@ -81,11 +81,12 @@ void WatchedNodes::on_kernel_echo(const KernelEcho& echo) {
 }
 
 // An agent that speaks and cannot hear has not stalled. Nor has one that has gone back to its own site's
-// monitors.
+// monitors. The kernel is asked before the suspicion, so that no ingress turns away from it in between.
 void WatchedNodes::ask_kernels(const msg::View& view) {
   const Time now = node_.clocks.awake();
   for (auto& [id, watched] : watched_) {
-    if (watched.speaker.speaks(now) || now - watched.listened.silent_since() < kSuspectAfter) continue;
+    if (now - std::max(watched.speaker.spoke_at, watched.listened.silent_since()) < kSuspectAfter / 2)
+      continue;
     if (watched.site != node_.self.site && view.sites[watched.site].contact <= Contact::kRelayed) continue;
     const Peer* peer = node_.peers.find(id);
     if (peer != nullptr && (peer->is_host || watched.beat.host) &&

@@ -13,7 +13,7 @@ Time Gate::tick(bool fresh_view, bool host_is_sound) {
   tcp.brake.tick();
   kept_votes.tick(node.now(), view.quorum_in_sight());
   const bool lends = host_is_sound && !tcp.brake.is_on();
-  lent.tick(lends ? std::min(node.now() + kKernelLease, table.header().fenced_at) : Time{});
+  lent.tick(lends ? std::min(node.now() + kKernelLease, table.header().fenced_at - kKernelRenewal) : Time{});
   delivery.delivered().tick();
   homes.release_refused();
   tcp.unanswered_syns.tick();

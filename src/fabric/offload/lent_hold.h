@@ -2,6 +2,7 @@
 // sequence numbers and times, and leaves any other to the gate. This file compiles for both.
 #pragma once
 
+#include "fabric/base/timing.h"
 #include "fabric/tables/window.h"
 #include "membership/ids.h"
 #include "membership/server_id.h"
@@ -11,6 +12,8 @@
 namespace ff {
 
 struct LentHold {
+  static constexpr uint32_t kNever = 0;
+
   struct Numbers {
     uint32_t client_next;
     uint32_t client_acked;
@@ -43,7 +46,7 @@ struct LentHold {
 
   SlotHead head;
   uint64_t token;       // That of the forwarder which sent the client's last packet.
-  uint32_t replied_at;  // The server's last datagram, in SlotTime.
+  uint32_t replied_at;  // The server's last packet, in SlotTime, or kNever if it has only answered the SYN.
   uint8_t takes_replies : 1;
   uint8_t service : 7;
   uint8_t acks;  // Of new bytes, by the server, since the agent last looked. A race may lose one.
@@ -62,6 +65,10 @@ struct LentTables {
   std::array<OwnId, kMaxServices> ids;
 };
 
+inline bool is_agent_away(const SlotsControl& control, uint64_t now_ns) {
+  return now_ns + (kKernelLease + kKernelRenewal - kSuspectAfter) / 1ns > load_once(control.last_ns);
+}
+
 template <Direction kDirection>
 bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet) {
   constexpr int kTries = 3;
@@ -72,6 +79,8 @@ bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet)
     LentHold::Numbers after = before;
     if constexpr (kDirection == Direction::kToServer) {
       if (!window::is_current(before, packet) || window::client_resends(before, packet)) return false;
+      // A server with SYN cookies may have no socket yet, and then resets the client for any later segment.
+      if (packet.seq != before.client_acked && load_once(hold.replied_at) == LentHold::kNever) return false;
       window::follow_client(after, packet);
     } else {
       if (!window::fits_server(before, packet) || window::server_resends_acked(before, packet)) return false;
@@ -104,8 +113,9 @@ bool passes_lent_hold(SlotsControl& control, Find find, const Packet& packet, co
     if (!control.is_leased(now_ns) || !follow_lent_numbers<kDirection>(*hold, version, packet)) return false;
   } else {
     LeftAt& left_at = hold->left_at(kDirection);
-    if (!control.is_leased(now_ns) || left_at.is_pending(control.handling, now_ns) ||
-        (tunnel.follows_sealed && control.handling.keeps_order())) {
+    const bool would_overtake = left_at.is_pending(control.handling, now_ns) ||
+                                (tunnel.follows_sealed && control.handling.keeps_order());
+    if (!control.is_leased(now_ns) || (would_overtake && !is_agent_away(control, now_ns))) {
       left_at.set(control.handling, now_ns);
       return false;
     }

@@ -61,7 +61,7 @@ class LentHolds {
 
   HeardPorts& heard_ports(NodeId from, uint16_t round);
 
-  // The kernel passes nothing after `until`.
+  // The kernel passes nothing after `until`, unless it renews that by its echoes.
   void tick(Time until);
 
  private:

@@ -1,5 +1,5 @@
 // A route as the kernel has it, and what the kernel does with it: it tunnels an ordinary packet to a host
-// that is alive and hears its tunnels, and leaves any other to the ingress. This file compiles for both.
+// that lives and hears its tunnels, and leaves any other to the ingress. This file compiles for both.
 #pragma once
 
 #include "fabric/base/timing.h"

@@ -30,7 +30,8 @@ void LentRoutes::use(const RouteMemory& memory) {
   memory_ = memory;
   if (!in_use()) return;
   *memory_.source = {node_.self.address.address, node_.self.site, node_.self.id,
-                     static_cast<uint32_t>(node_.transport.largest_packet()), memory_.source->ports};
+                     static_cast<uint32_t>(node_.settings.max_datagram - TunnelHeader::kBytes),
+                     memory_.source->ports};
   if (!free_tags_.empty()) return;
   for (uint32_t place = 1; place < memory_.hosts.size(); ++place) free_tags_.push_back(place);
 }
@@ -126,7 +127,9 @@ void LentRoutes::release(const Host& host) {
 void LentRoutes::review(Peer& peer, Host& host) {
   LentHost& lent = memory_.hosts[LentHost::place_of(host.tag)];
   const bool is_direct = node_.peers.alive(peer) && node_.transport.paths().is_direct(peer);
-  if (const uint32_t tag = is_direct ? host.tag : 0; lent.tag != tag) store_once(lent.tag, tag);
+  // While an agent is away, only a tunnel gets through, by the host's kernel.
+  const uint32_t tag = is_direct || node_.peers.stalled(peer) ? host.tag : 0;
+  if (lent.tag != tag) store_once(lent.tag, tag);
   if (const bool rests = node_.now() < host.card_rests_until; lent.skips_card != rests)
     store_once(lent.skips_card, rests);
   // The transport tries few broken paths a second, and after a burst of loss this thread would carry all the
@@ -188,7 +191,7 @@ void LentRoutes::try_widths(const Peer& peer, PortWidths& widths, const LentHost
   const PortSet ports = widths.due(node_.now());
   if (ports == 0 || !long_tunnels_.open(node_.now())) return;
   long_tunnels_.spend(node_.now(), std::popcount(ports));
-  const auto padding = static_cast<uint32_t>(node_.transport.largest_packet());
+  const uint32_t padding = memory_.source->largest_packet;
   for (uint16_t port = 0; port < kTunnelPorts; ++port) {
     if ((ports >> port & 1) != 0) memory_.probe(lent.endpoint, probe_for(peer, lent, port), padding);
   }

@@ -3,6 +3,12 @@
 #include "hashing/mix.h"
 
 namespace ff {
+namespace {
+
+constexpr uint32_t kMostBehind = 3;  // The last answer may be on its way.
+constexpr Duration kPortRests = 30s;
+
+}  // namespace
 
 const ExitChoice::Candidate* ExitChoice::find(NodeId id) const {
   const auto found = std::ranges::find(candidates_, id, &Candidate::id);
@@ -22,10 +28,18 @@ bool ExitChoice::is_promising(const Candidate& candidate) const {
 bool ExitChoice::on_pass(NodeId from, const msg::Pass& pass) {
   const auto found = std::ranges::find(candidates_, from, &Candidate::id);
   if (found == candidates_.end()) return false;
-  const bool is_news = !answers(*found) || (pass.answers_tunnel && !found->hears_tunnels());
+  const bool answers_tunnel = (pass.heard_ports & 1) != 0;
+  const bool is_news = !answers(*found) || (answers_tunnel && !found->hears_tunnels());
   found->is_fit = pass.is_fit;
   found->heard_at = node_.clocks.awake();
-  if (pass.answers_tunnel) found->tunnel_heard_at = found->heard_at;
+  if (answers_tunnel) found->tunnel_heard_at = found->heard_at;
+  for (uint32_t number = 0; auto& [behind, rests_until] : found->ports) {
+    const bool is_heard = (pass.heard_ports >> number++ & 1) != 0;
+    if (answers_tunnel) ++behind;
+    if (is_heard && behind > 0) --behind;
+    if (is_heard && rests_until == Time::max()) rests_until = found->heard_at;
+    if (behind == kMostBehind) std::tie(behind, rests_until) = std::pair(1U, found->heard_at + kPortRests);
+  }
   if (found->pass == 0 || static_cast<int32_t>(pass.pass - found->pass) > 0) {
     found->pass = pass.pass;
     found->pass_came_at = reviewed_at_;  // It may have waited through our own pause.

@@ -13,6 +13,13 @@ namespace ff {
 
 class ExitChoice {
  public:
+  // Each source port may take another path. One that loses two tunnels more than number 0 does is left for a
+  // while.
+  struct PortTrial {
+    uint32_t behind = 0;
+    Time rests_until = Time::max();
+  };
+
   // Its times are on the awake clock.
   struct Candidate {
     // A host that is behind reads all answers late, which says nothing against its tunnels.
@@ -33,6 +40,7 @@ class ExitChoice {
     Time heard_at{};
     Time tunnel_heard_at{};
     Time pass_came_at{};  // In real time.
+    std::array<PortTrial, kReplyPorts> ports{};
   };
 
   explicit ExitChoice(Node& node) : node_(node) {}

@@ -46,9 +46,15 @@ struct ReplyLanes {
 };
 
 struct LentExit {
-  ReplyWrapping wrapping;   // It lacks the token and the DSCP.
+  uint8_t port_for(const IpAddress& player) const {
+    const uint8_t own = (hash_of_player(player) >> 28) % kReplyPorts;
+    return (sound_ports >> own & 1) != 0 ? own : 0;
+  }
+
+  ReplyWrapping wrapping;   // It lacks the token, the DSCP and the port.
   uint32_t device;          // The host's, which leads there.
   uint32_t largest_packet;  // 0 unless the exit hears tunnels.
+  uint32_t sound_ports;     // A bit for each number.
 };
 
 // A host's.

@@ -11,7 +11,7 @@ struct GetPass {    // A host asks this of its exits at every beat. An empty tun
 struct Pass {
   uint32_t pass;
   bool is_fit;  // The forwarder neither drains nor has a fault, and reads this host's replies in time.
-  bool answers_tunnel;
+  uint8_t heard_ports;  // A bit for the number of the port whose empty tunnel this answers.
 };
 struct Reply {
   uint32_t pass;  // 0 if the host has no fresh one.

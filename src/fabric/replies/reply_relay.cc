@@ -20,16 +20,16 @@ void ReplyRelay::count_for_kernel(uint64_t packets) {
 
 void ReplyRelay::on_get_pass(Peer& host, const msg::GetPass& question) {
   wants_kernel_ |= question.has_kernel;
-  give_pass(host, /*answers_tunnel=*/false);
+  give_pass(host, /*heard_ports=*/0);
 }
 
-void ReplyRelay::give_pass(Peer& host, bool answers_tunnel) {
+void ReplyRelay::give_pass(Peer& host, uint8_t heard_ports) {
   Lanes::talk_directly_to(host);
   if (const auto late = late_at_.find(host.info.id);
       late != late_at_.end() && node_.now() - late->second > kOutageAllowed)
     late_at_.erase(late);
-  node_.transport.send(host, msg::Pass{ExitPass::at(node_.now()), is_fit_ && !late_at_.contains(host.info.id),
-                                       answers_tunnel});
+  node_.transport.send(
+      host, msg::Pass{ExitPass::at(node_.now()), is_fit_ && !late_at_.contains(host.info.id), heard_ports});
 }
 
 void ReplyRelay::on_reply(NodeId host, const msg::Reply& reply) {
@@ -51,8 +51,8 @@ void ReplyRelay::on_tunnel(Bytes datagram) {
     return node_.counters.add(Counter::kDatagramUnauthenticated);
   if (only_tries_way) {
     Peer* host = node_.peers.find(header.host);
-    if (host != nullptr && datagram[ReplyHeader::kKernelsMarkAt] != 0)
-      give_pass(*host, /*answers_tunnel=*/true);
+    const uint8_t mark = datagram[ReplyHeader::kKernelsMarkAt];
+    if (host != nullptr && mark % 2 != 0) give_pass(*host, 1U << mark / 2 % kReplyPorts);
     return;
   }
   packet.bytes = with_finished_checksum(packet, room_);

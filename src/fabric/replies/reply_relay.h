@@ -24,7 +24,7 @@ class ReplyRelay {
 
  private:
   ExitKeys keys() const;
-  void give_pass(Peer& host, bool answers_tunnel);
+  void give_pass(Peer& host, uint8_t heard_ports);
   void send_on(const Packet& packet);
 
   Node& node_;

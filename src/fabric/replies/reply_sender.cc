@@ -14,7 +14,7 @@ constexpr Duration kPassIsFreshFor = ExitPass::kLasts - kKernelLease;
 bool differs_beyond_pass(const LentExit& a, const LentExit& b) {
   const auto fields = [](const LentExit& exit) {
     return std::tie(exit.wrapping.header.exit, exit.wrapping.header.host, exit.wrapping.from,
-                    exit.wrapping.to, exit.device, exit.largest_packet);
+                    exit.wrapping.to, exit.device, exit.largest_packet, exit.sound_ports);
   };
   return fields(a) != fields(b);
 }
@@ -34,23 +34,25 @@ void ReplySender::send_to_player(const IpAddress& player, Bytes packet) {
     Time& sealed_until = lanes_[ReplyLanes::of(player)].sealed_until;
     const bool is_tcp = parsed.kind == PacketKind::kTcp;
     const bool fits = pass != 0 && parsed.kind <= PacketKind::kUdp && packet.size() <= lent.largest_packet;
-    if (fits && (is_tcp || node_.now() >= sealed_until)) return tunnel(lent, parsed);
+    if (fits && (is_tcp || node_.now() >= sealed_until)) return tunnel(lent, parsed, lent.port_for(player));
     if (!fits && !is_tcp) sealed_until = node_.now() + kSealedReplyWaits;
-    if (!is_tcp && pass != 0 && lent.largest_packet != 0) warn(lent, ReplyLanes::of(player));
+    if (!is_tcp && pass != 0 && lent.largest_packet != 0) warn(lent, player);
   }
   node_.transport.send(exit->id, msg::Reply{pass, packet});
 }
 
-void ReplySender::warn(LentExit exit, uint32_t lane) {
+void ReplySender::warn(LentExit exit, const IpAddress& player) {
+  const uint32_t lane = ReplyLanes::of(player);
   if (node_.now() < lanes_[lane].warned_until) return;
   lanes_[lane].warned_until = node_.now() + kSealedReplyWaits;
   exit.wrapping.header.host = ReplyLanes::name_of(lane);
-  tunnel(exit, {});
+  tunnel(exit, {}, exit.port_for(player));
 }
 
 // The host's kernel sends it as it sends its own, so the two keep their order and meet the same filters.
-void ReplySender::tunnel(const LentExit& exit, const Packet& packet) {
+void ReplySender::tunnel(const LentExit& exit, const Packet& packet, uint8_t port) {
   ReplyWrapping wrapping = exit.wrapping;
+  wrapping.port = port;
   wrapping.header.token = wrapping.header.token_for(packet.flow, memory_->table->key);
   wrapping.dscp = packet.bytes.empty() ? 0 : dscp_of(packet.bytes);
   const bool v4 = wrapping.to.address.is_v4();
@@ -80,6 +82,8 @@ LentExit ReplySender::describe(const ExitChoice::Candidate& candidate, Peer& pee
     exit.largest_packet = std::min(way.mtu - ReplyWrapping::bytes(v4),
                                    static_cast<uint32_t>(node_.settings.max_datagram - ReplyHeader::kBytes));
   }
+  for (uint32_t port = 0; port < kReplyPorts; ++port)
+    exit.sound_ports |= node_.clocks.awake() >= candidate.ports[port].rests_until ? 1U << port : 0;
   return exit;
 }
 
@@ -130,7 +134,7 @@ void ReplySender::ask_for_passes() {
     node_.transport.send(*peer, msg::GetPass{memory_ != nullptr});
     if (memory_ == nullptr || fresh_pass(candidates[place]) == 0 || memory_->table->exits[place].device == 0)
       continue;
-    tunnel(memory_->table->exits[place], {});
+    for (uint8_t port = 0; port < kReplyPorts; ++port) tunnel(memory_->table->exits[place], {}, port);
     peer->sizes.note_sent(node_.settings.max_datagram);  // The kernel's may be of any size.
   }
 }

@@ -50,8 +50,8 @@ class ReplySender final : public Ports {
   LentExit describe(const ExitChoice::Candidate& candidate, Peer& peer);
   void publish();
   void ask_for_passes();
-  void warn(LentExit exit, uint32_t lane);
-  void tunnel(const LentExit& exit, const Packet& packet);
+  void warn(LentExit exit, const IpAddress& player);
+  void tunnel(const LentExit& exit, const Packet& packet, uint8_t port);
 
   Node& node_;
   AgentPorts& outside_;
