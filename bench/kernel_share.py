@@ -1,9 +1,9 @@
 #!/usr/bin/python3 -B
 """Runs one host's share of Kestrel, with real sockets, through the fabric, a plain router and DNAT.
 
-One host has 125,000 players, and each of five forwarders' machines a fifth of them, as in Kestrel. `matches` has
-as many packets, all of UDP matches. One of the five sites then loses power. Every echo is checked. It needs root,
-and 24 cores at the full scale.
+One host has 125,000 players, and each of five forwarders' machines a fifth of them, as in Kestrel. `matches`
+has as many packets, all of UDP matches. One of the five sites then loses power. Every echo is checked. It
+needs root, and 24 cores at the full scale.
 """
 
 import argparse
@@ -59,8 +59,9 @@ def prepare(lab: Any, way: str) -> str:
         if way == "router":
             lab.run(place, "ip", "route", "add", ROUTED_ADDRESS, "via", BARE_HOST)
             continue
+        to_server = f"ip daddr {ROUTED_ADDRESS} dnat to {BARE_HOST}"
         rules = f"""table ip balance {{
-            chain in {{ type nat hook prerouting priority dstnat; ip daddr {ROUTED_ADDRESS} dnat to {BARE_HOST}; }}
+            chain in {{ type nat hook prerouting priority dstnat; {to_server}; }}
             chain out {{ type nat hook postrouting priority srcnat; ct status dnat masquerade; }}
         }}"""
         lab.run(place, "nft", rules)

@@ -96,6 +96,7 @@ def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path
 def test_both_ends_go_on_soon_after_a_slow_restart_of_the_agent(tmp_path):
     """The start itself takes 0.25 to 0.8 s, by the machine's load. NudgerTest has the deadline from there."""
     with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
+        lab.leave_kernel(1)  # Or the kernel would carry them meanwhile.
         arena = Arena(lab)
         matches = arena.join_every_kind(2)
         stood_s = arena.play(matches, "agent_restart", site=1, backend=0, restart_after_ms=600)
@@ -114,6 +115,7 @@ class LateError(Exception):
 @pytest.mark.xfail(strict=True, raises=LateError, reason="journal/strict-tests.md")
 def test_known_issue_an_agent_that_is_started_within_the_second_is_in_time(tmp_path: Path) -> None:
     with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
+        lab.leave_kernel(1)  # So every connection needs the agent.
         arena = Arena(lab)
         matches = [arena.join("quiet") for _ in range(32)]
         began = time.monotonic()

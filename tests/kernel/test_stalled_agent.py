@@ -56,7 +56,7 @@ def wait_until_in_kernel(lab: Lab, sockets: list[socket]) -> None:
 
 @pytest.mark.parametrize("absence", ["frozen", "killed"])
 def test_its_kernel_carries_them_meanwhile(lab: Lab, absence: str) -> None:
-    """Each is answered after the first lease has ended, and before the agent is back. With no agent, only TCP is."""
+    """After the first lease has ended, and before the agent is back. With no agent, only TCP goes on."""
     wait_until(lambda: fault(lab) == "", "the agent serves")
     with players(lab) as sockets, contextlib.ExitStack() as stack:
         wait_until_in_kernel(lab, sockets)
