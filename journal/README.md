@@ -132,6 +132,7 @@ Entries from before 0.5.0 use these names:
 - [Going round a broken path](broken-paths.md) (0.3.0)
 - [Checks of paths kept a machine congested](congested-nodes.md) (0.5.0)
 - [A stalled agent is not a dead host](kernel-echo.md) (0.5.0)
+- [An agent's restart without a pause](restart-without-a-pause.md) (0.6.0)
 - [Lanes](lanes.md) (0.3.0)
 - [Ways through several sites](long-ways.md) (0.4.0)
 - [Lossy links, by the receiver's report](lossy-links.md) (0.5.0)
