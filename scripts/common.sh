@@ -11,6 +11,7 @@ as_root() {
 install_packages() {
   local package service missing=() services=()
   while read -r package service; do
+    [[ $package != *:* || ${package#*:} == "$(dpkg --print-architecture)" ]] || continue
     [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] && continue
     missing+=("$package")
     [[ -z $service ]] || services+=("$service.service")

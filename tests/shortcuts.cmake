@@ -20,6 +20,7 @@ fails_without(shut-windows test_lab --gtest_filter=YoungMoves.NoneIsLateBehindAQ
 fails_without(early-sacks test_lab --gtest_filter=YoungMoves.FewAreLateThatLoseAWriteAndTheirFin)
 fails_without(second-copies test_sim --gtest_filter=SecondCopies.ASlowHandshakeDoesNotMakeTheNextOutageLate)
 fails_without(doubled-datagrams test_sim --gtest_filter=LightLoss.CostsFewClientsARetransmission)
+fails_without(grid test_fabric --gtest_filter=Grid.ABusyForwarderTalksOnlyToItsRowAndColumn)
 fails_without(relief test_sim --gtest_filter=AStarvedForwarder.LosesTheSeatsThatOtherSitesNeed)
 fails_without(fetched-routes,pushed-routes test_sim --gtest_filter=MovedPackets.FewWaitLongAtForwardersThatAllRestart)
 fails_without(deposits test_sim --gtest_filter=Deposits.OutlastAStallOfTheNextHolder)

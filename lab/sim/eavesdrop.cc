@@ -56,18 +56,23 @@ std::string in_words(const Message& message) {
   return text;
 }
 
+void unwrap(NodeId from, NodeId to, Bytes body, auto& reader) {
+  msg::read_all(body, [&]<typename Message>(const Message& message) {
+    if constexpr (std::same_as<Message, msg::Relayed>) {
+      unwrap(message.from.id, to, message.messages, reader);
+    } else if constexpr (std::same_as<Message, msg::Parcel>) {
+      if (message.to == to) unwrap(message.from, to, message.messages, reader);
+    } else {
+      reader(from, message);
+    }
+  });
+}
+
 // Calls `reader` with the sender and each message.
 void read_messages(Bytes datagram, auto&& reader) {
   const std::variant<Opened, Unopened> result = read_unchecked(datagram);
   const Opened* opened = std::get_if<Opened>(&result);
-  if (opened == nullptr) return;
-  msg::read_all(opened->body, [&]<typename Message>(const Message& message) {
-    if constexpr (std::same_as<Message, msg::Relayed>) {
-      msg::read_all(message.messages, [&](const auto& inner) { reader(message.from.id, inner); });
-    } else {
-      reader(opened->header.from, message);
-    }
-  });
+  if (opened != nullptr) unwrap(opened->header.from, opened->header.to, opened->body, reader);
 }
 
 }  // namespace

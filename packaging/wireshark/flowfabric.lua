@@ -111,6 +111,8 @@ local MESSAGES = {
   { "LastClaim", "written read_to" },
   { "Plea", "sent has_monitor roll:RollCall sites" },
   { "Reprieve", "asked roll:RollCall sites" },
+  { "Parcel", "from to sequence urgent messages:messages" },
+  { "Receipt", "flush is_answer" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

@@ -48,7 +48,7 @@ class Dispatcher {
   void read(std::span<const Letter> letters) {
     order_.clear();
     next_ = 0;
-    for (const Letter& letter : letters) decode(letter.body, false);
+    for (const Letter& letter : letters) decode(letter.body, 0);
     if constexpr (requires { handler_.begin_letters(); }) handler_.begin_letters();
     for (const Letter& letter : letters) deliver_body(&letter);
     if constexpr (requires { handler_.end_letters(); }) handler_.end_letters();
@@ -56,6 +56,10 @@ class Dispatcher {
 
  private:
   static constexpr uint32_t kEndOfBody = UINT32_MAX;
+  static constexpr size_t kDeepest = 2;  // A parcel may hold relayed messages.
+  template <size_t kKind>
+  static constexpr bool kEncloses =
+      kKind == msg::Body::kNumberOf<msg::Relayed> || kKind == msg::Body::kNumberOf<msg::Parcel>;
 
   struct Place {
     uint32_t kind;
@@ -84,19 +88,18 @@ class Dispatcher {
     letters_.push_back(*letter);
   }
 
-  void decode(Bytes body, bool is_relayed) {
+  void decode(Bytes body, size_t depth) {
     const bool whole = msg::Body::each_kind(body, [&](auto kind, Reader& reader) {
       auto& queue = std::get<kind>(queues_);
       auto& message = queue.emplace_back();
       reader.get_whole(message);
-      if (!reader.ok()) return queue.pop_back();
-      if constexpr (kind == msg::Body::kNumberOf<msg::Relayed>) {
-        if (is_relayed) return queue.pop_back();
-      }
+      if (!reader.ok() || (kEncloses<kind> && depth == kDeepest)) return queue.pop_back();
       // Written in place. A copy would have to wait for the two narrow stores that have just built it.
       order_.emplace_back() = {kind, static_cast<uint32_t>(queue.size() - 1)};
       if constexpr (requires { handler_.expect(message); }) handler_.expect(message);
-      if constexpr (kind == msg::Body::kNumberOf<msg::Relayed>) this->decode(message.messages, true);
+      if constexpr (kind == msg::Body::kNumberOf<msg::Relayed>) this->decode(message.messages, depth + 1);
+      if constexpr (kind == msg::Body::kNumberOf<msg::Parcel>)
+        this->decode(transport_.is_for_us(message) ? message.messages : Bytes{}, depth + 1);
     });
     if (!whole) counters_.add(Counter::kDatagramMalformed);
     order_.push_back({kEndOfBody, 0});
@@ -107,7 +110,13 @@ class Dispatcher {
     for (Place place = order_[next_++]; place.kind != kEndOfBody; place = order_[next_++]) {
       msg::Body::with_kind(place.kind, [&](auto kind) {
         auto& queue = std::get<kind>(queues_);
-        if (letter != nullptr) this->deliver(*letter, queue[place.index]);
+        if constexpr (kEncloses<kind>) {
+          const auto inner =
+              letter != nullptr ? transport_.unwrap(*letter, queue[place.index]) : std::nullopt;
+          this->deliver_body(inner ? &*inner : nullptr);
+        } else if (letter != nullptr) {
+          this->deliver(*letter, queue[place.index]);
+        }
         if (place.index + 1 == queue.size()) queue.clear();
       });
     }
@@ -117,9 +126,8 @@ class Dispatcher {
   void deliver(const Letter& letter, const Message& message) {
     if constexpr (std::is_same_v<Message, msg::Relay>) {
       if (!letter.relayed) transport_.pass_on(letter, message);
-    } else if constexpr (std::is_same_v<Message, msg::Relayed>) {
-      const std::optional<Letter> inner = transport_.unwrap(letter, message);
-      deliver_body(inner ? &*inner : nullptr);
+    } else if constexpr (std::is_same_v<Message, msg::Receipt>) {
+      transport_.on_receipt(*letter.from, message);
     } else if constexpr (std::is_same_v<Message, msg::Arrivals>) {
       transport_.watch().on_arrivals(*letter.from, message);
     }

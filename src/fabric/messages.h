@@ -17,23 +17,23 @@ namespace ff::msg {
 
 using boost::mp11::mp_list;
 // A message's place here is its number on the wire, so new ones go at the end.
-using All =
-    mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer, Moved, Open,
-            Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config, Copy, Page, Behind,
-            Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
-            Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
-            NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
-            Yielded, Told, Proven, IsProven, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed,
-            ProbeHeard, Departed, Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold,
-            Settle, Settled, Reused, HalfOpen, Outdated, Present, Resent, LastClaim, Plea, Reprieve>;
+using All = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
+                    Moved, Open, Chosen, Refused, Propose, Grant, Deny, Routed, Release, Read, Votes, Config,
+                    Copy, Page, Behind, Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief,
+                    Beat, Report, Echo, View, Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished,
+                    Confirmed, Deposit, DepositKept, NoPlace, Admitted, Place, Placed, Resident, Witness,
+                    Witnessed, PortsUsed, PortsHeard, Changes, ChangesRead, Kept, NoWayBack, GetRoster,
+                    Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield, Yielded, Told, Proven, IsProven,
+                    GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed, Way, Lost,
+                    Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold, Settle, Settled, Reused,
+                    HalfOpen, Outdated, Present, Resent, LastClaim, Plea, Reprieve, Parcel, Receipt>;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
                               GetRoster, Enrolled, Pass, LastClaim, Reprieve>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold, Departed>;
 using OnlyForStartup = mp_list<Roster>;
-using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way>;
+using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way, Parcel, Receipt>;
 using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;
 using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyForStartup, ForTheTransport>;
 
@@ -41,7 +41,7 @@ using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyFor
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Outdated, Returned, Verified, Confirmed, NoPlace, Admitted, Passed,
                          PortsUsed, PortsHeard, NoWayBack, Proven, IsProven, Resent, NamedData, ForPlayer,
-                         ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused>;
+                         ProbeHeard, Lost, Finding, GetPass, Pass, Reply, Reused, Parcel, Receipt>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals,
                            Way, LastClaim, Plea, Reprieve>;
 
@@ -56,9 +56,9 @@ constexpr Channel kChannelOf = kIn<Message, OnTunnel>     ? Channel::kTunnel
 // How long a message may wait for others to share a datagram with.
 template <typename Message>
 constexpr Duration kPatience =
-    kIn<Message, mp_list<Confirmed, Finished, Release, Told>>                    ? 25ms
-    : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief>> ? 4ms
-                                                                                 : 0ms;
+    kIn<Message, mp_list<Confirmed, Finished, Release, Told>>                             ? 25ms
+    : kIn<Message, mp_list<Routed, Closed, Resident, Witness, Witnessed, Brief, Receipt>> ? 4ms
+                                                                                          : 0ms;
 
 // A moved connection's first packet crosses several nodes, and waits for none of their rests.
 template <typename Message>

@@ -14,6 +14,9 @@
 namespace ff {
 namespace {
 
+// Even an idle node has a few long arrays, and its first page brings a stock of two more.
+constexpr size_t kIdleBytes = 2 * Pager::kPageBytes;
+
 // Enough for all of the machine's memory.
 size_t space_bytes() {
   const auto bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
@@ -91,7 +94,7 @@ void use_huge_pages_for_tables() {
   static std::once_flag once;
   std::call_once(once, [] {
     try {
-      ArraySource::of_process = new Arena(*new ThreadPager);
+      ArraySource::of_process = new Arena(*new ThreadPager, kIdleBytes);
     } catch (const std::system_error& error) {
       spdlog::warn("the tables get no huge pages: {}", error.what());
     }

@@ -21,6 +21,8 @@ size_t whole_lines(size_t bytes) {
 void* Arena::take(size_t bytes) {
   if (bytes < kLeastBytes) return nullptr;
   const std::scoped_lock lock(mutex_);
+  asked_bytes_ += bytes;
+  if (used_bytes_ == 0 && asked_bytes_ <= idle_bytes_) return nullptr;
   collect();
   void* start = hand_out(ready_.take(whole_lines(bytes)), bytes);
   restock();
@@ -45,6 +47,7 @@ void Arena::give_back(void* start, size_t bytes) {
 
 void Arena::tidy() {
   const std::scoped_lock lock(mutex_);
+  asked_bytes_ = 0;
   collect();
   shed();
 }

@@ -32,7 +32,11 @@ class Arena final : public ArraySource {
   static constexpr size_t kLeastBytes = 1024;
   static constexpr size_t kMostPagesAwaited = 64;
 
-  explicit Arena(Pager& pager) : pager_(pager), space_(pager.space()) { cold_.add(0, space_.size()); }
+  // It orders its first page once it has been asked for over `idle_bytes` between two calls of tidy().
+  explicit Arena(Pager& pager, size_t idle_bytes = 0)
+      : pager_(pager), space_(pager.space()), idle_bytes_(idle_bytes) {
+    cold_.add(0, space_.size());
+  }
 
   void* take(size_t bytes) override;
   void* take_better(const void* start, size_t bytes) override;
@@ -53,11 +57,13 @@ class Arena final : public ArraySource {
 
   Pager& pager_;
   const std::span<uint8_t> space_;
+  const size_t idle_bytes_;
   std::mutex mutex_;  // The pager's own thread never holds it.
   FreeRanges cold_;
   FreeRanges ready_;
   size_t pages_awaited_ = 0;
   size_t used_bytes_ = 0;
+  size_t asked_bytes_ = 0;
 };
 
 }  // namespace ff

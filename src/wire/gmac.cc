@@ -1,50 +1,92 @@
-// It calls OpenSSL's GCM mode directly. Through the EVP interface, looking up parameters by name for each
-// datagram costs more than the MAC itself.
 #include "wire/gmac.h"
 
-#include <openssl/evp.h>
-#include <openssl/modes.h>
+#include <sodium.h>
 
 #include <stdexcept>
+
+#ifdef FF_IPSEC_MB
+#include <intel-ipsec-mb.h>
+#else
+#include <openssl/evp.h>
+#include <openssl/modes.h>
+#endif
 
 namespace ff {
 namespace {
 
-constexpr unsigned kBlockBytes = 16;
-
 void require(bool ok) {
-  if (!ok) throw std::runtime_error("OpenSSL could not compute AES-GMAC");
-}
-
-// No exception may pass through OpenSSL, and no tag may be made without the cipher.
-void encrypt_block(const uint8_t* in, uint8_t* out, const void* cipher) {
-  if (EVP_Cipher(static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(cipher)), out, in, kBlockBytes) <= 0) {
-    std::terminate();
-  }
+  if (!ok) throw std::runtime_error("cannot compute AES-GMAC");
 }
 
 }  // namespace
 
-Gmac::Gmac(const ClusterKey& key)
-    : cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), mode_(nullptr, CRYPTO_gcm128_release) {
-  require(cipher_ && EVP_EncryptInit_ex(cipher_.get(), EVP_aes_256_ecb(), nullptr, key.data(), nullptr) == 1);
-  mode_.reset(CRYPTO_gcm128_new(cipher_.get(), encrypt_block));
-  require(mode_ != nullptr);
-}
+#ifdef FF_IPSEC_MB
 
-void Gmac::absorb(const uint8_t* nonce, Bytes message) {
-  CRYPTO_gcm128_setiv(mode_.get(), nonce, kNonceBytes);
-  require(CRYPTO_gcm128_aad(mode_.get(), message.data(), message.size()) == 0);
-}
+struct Gmac::Schedule {
+  explicit Schedule(const ClusterKey& key) { IMB_AES256_GCM_PRE(library, key.data(), &expanded); }
+
+  // Only its table of functions is used, so all threads may share it.
+  static IMB_MGR* shared_library() {
+    static IMB_MGR* const shared = [] {
+      IMB_MGR* made = alloc_mb_mgr(0);
+      require(made != nullptr);
+      init_mb_mgr_auto(made, nullptr);
+      require(imb_get_errno(made) == 0);
+      return made;
+    }();
+    return shared;
+  }
+
+  gcm_key_data expanded{};
+  IMB_MGR* library = shared_library();
+};
 
 void Gmac::sign(const uint8_t* nonce, Bytes message, uint8_t* tag) {
-  absorb(nonce, message);
-  CRYPTO_gcm128_tag(mode_.get(), tag, kTagBytes);
+  gcm_context_data context;
+  IMB_AES256_GCM_ENC(schedule_->library, &schedule_->expanded, &context, nullptr, nullptr, 0, nonce,
+                     message.data(), message.size(), tag, kTagBytes);
 }
 
+#else
+
+// It calls the GCM mode directly. Through the EVP interface, looking up parameters by name for each datagram
+// costs more than the MAC itself.
+struct Gmac::Schedule {
+  explicit Schedule(const ClusterKey& key) {
+    require(cipher && EVP_EncryptInit_ex(cipher.get(), EVP_aes_256_ecb(), nullptr, key.data(), nullptr) == 1);
+    mode.reset(CRYPTO_gcm128_new(cipher.get(), encrypt_block));
+    require(mode != nullptr);
+  }
+
+  // No exception may pass through OpenSSL, and no tag may be made without the cipher.
+  static void encrypt_block(const uint8_t* in, uint8_t* out, const void* context) {
+    constexpr unsigned kBlockBytes = 16;
+    if (EVP_Cipher(static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(context)), out, in, kBlockBytes) <= 0)
+      std::terminate();
+  }
+
+  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher{EVP_CIPHER_CTX_new(),
+                                                                    EVP_CIPHER_CTX_free};
+  std::unique_ptr<GCM128_CONTEXT, void (*)(GCM128_CONTEXT*)> mode{nullptr, CRYPTO_gcm128_release};
+};
+
+void Gmac::sign(const uint8_t* nonce, Bytes message, uint8_t* tag) {
+  GCM128_CONTEXT* mode = schedule_->mode.get();
+  CRYPTO_gcm128_setiv(mode, nonce, kNonceBytes);
+  require(CRYPTO_gcm128_aad(mode, message.data(), message.size()) == 0);
+  CRYPTO_gcm128_tag(mode, tag, kTagBytes);
+}
+
+#endif
+
+void Gmac::Free::operator()(Schedule* schedule) const { delete schedule; }
+
+Gmac::Gmac(const ClusterKey& key) : schedule_(new Schedule(key)) {}
+
 bool Gmac::verify(const uint8_t* nonce, Bytes message, const uint8_t* tag) {
-  absorb(nonce, message);
-  return CRYPTO_gcm128_finish(mode_.get(), tag, kTagBytes) == 0;
+  std::array<uint8_t, kTagBytes> right{};
+  sign(nonce, message, right.data());
+  return sodium_memcmp(right.data(), tag, kTagBytes) == 0;
 }
 
 }  // namespace ff

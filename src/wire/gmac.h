@@ -1,13 +1,11 @@
-// AES-256-GMAC under one key, computed by OpenSSL.
+// AES-256-GMAC under one key. It is computed by intel-ipsec-mb if the build has found that library, which is
+// three times as fast but only for x86-64, and otherwise by OpenSSL. The tags are the same.
 #pragma once
 
 #include <memory>
 
 #include "packet/bytes.h"
 #include "wire/keys.h"
-
-struct evp_cipher_ctx_st;
-struct gcm128_context;
 
 namespace ff {
 
@@ -24,10 +22,12 @@ class Gmac {
   bool verify(const uint8_t* nonce, Bytes message, const uint8_t* tag);
 
  private:
-  void absorb(const uint8_t* nonce, Bytes message);
+  struct Schedule;
+  struct Free {
+    void operator()(Schedule* schedule) const;
+  };
 
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;
-  std::unique_ptr<gcm128_context, void (*)(gcm128_context*)> mode_;
+  std::unique_ptr<Schedule, Free> schedule_;
 };
 
 }  // namespace ff

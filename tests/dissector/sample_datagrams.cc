@@ -118,6 +118,13 @@ class Sampler {
     fill(relayed.channel);
     relayed.messages = enclosed();
   }
+  void fill(msg::Parcel& parcel) {
+    fill(parcel.from);
+    fill(parcel.to);
+    fill(parcel.sequence);
+    fill(parcel.urgent);
+    parcel.messages = enclosed();
+  }
   void fill(msg::Roster& roster) {
     fill(roster.revision);
     fill(roster.offset);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "fabric/dispatcher.h"
+#include "lab/sim/shortcuts.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {
@@ -17,7 +18,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 // Site s has the forwarders 100 * s + 1 and up, and the hosts 100 * s + 51 and up. A datagram takes 1 ms.
-class Network final : Ports {
+class Network : Ports {
  public:
   struct Arrival {
     uint32_t from;
@@ -52,9 +53,15 @@ class Network final : Ports {
       for (const Owned& datagram : std::exchange(in_flight_, {})) {
         const Bytes bytes = datagram;
         reader_ = fmt::underlying(std::get<Opened>(read_unchecked(bytes)).header.to);
-        Dispatcher(*nodes.at(reader_), *this).receive({&bytes, 1});
+        if (reader_ == paused) {
+          in_flight_.push_back(datagram);
+        } else {
+          Dispatcher(*nodes.at(reader_), *this).receive({&bytes, 1});
+        }
       }
-      for (auto& [id, node] : nodes) node->transport.flush();
+      for (auto& [id, node] : nodes) {
+        if (id != paused) node->transport.flush();
+      }
     }
   }
   void hand_over(uint32_t id) {
@@ -83,6 +90,7 @@ class Network final : Ports {
   std::map<uint32_t, std::unique_ptr<Node>> nodes;
   std::set<std::pair<uint32_t, uint32_t>> broken;
   std::set<std::pair<uint32_t, uint32_t>> narrow;
+  uint32_t paused = 0;
   std::vector<Arrival> arrivals;
   std::vector<Owned> sent;
 
@@ -103,7 +111,9 @@ class Network final : Ports {
   NodeInfo add(uint32_t id) {
     const Endpoint address{IpAddress::v4(0x0a000000 + id), 7000};
     const NodeInfo info{NodeId{id}, static_cast<SiteId>(id / 100), address, address};
-    nodes[id] = std::make_unique<Node>(fuzzing::small_settings(), info, 0, static_cast<Ports&>(*this), now_);
+    Settings settings = fuzzing::small_settings();
+    settings.forgone = lab::sim::forgone_by_environment();
+    nodes[id] = std::make_unique<Node>(settings, info, 0, static_cast<Ports&>(*this), now_);
     return info;
   }
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
@@ -376,6 +386,113 @@ TEST(Lanes, ABusyPeerIsTalkedToDirectly) {
   EXPECT_NE(node.lanes.relay_to(*node.peers.find(NodeId{170})), nullptr);
   network.lost_of_stream(1, 170, 1100ms);
   EXPECT_EQ(node.lanes.relay_to(*node.peers.find(NodeId{170})), nullptr);
+}
+
+// In each millisecond, each forwarder of the first site sends a numbered packet to so many of its siblings.
+class Crowd : public Network {
+ public:
+  Crowd(uint32_t forwarders, uint32_t siblings)
+      : Network(forwarders, 2), count_(forwarders), siblings_(siblings) {
+    msg::View view{};
+    for (SiteId site = 0; site < fuzzing::kSites; ++site) {
+      view.sites.push_back({.next_hop = site, .covers = Revision{1000}, .known = Revision{1000}});
+      view.round_trips_us.push_back(2000);
+    }
+    for (auto& [id, node] : nodes) node->peers.apply(view);
+    talk_for(250ms);
+    run_for(5ms);
+    forget();
+  }
+
+  void talk_for(Duration span, uint32_t silent = 0) {
+    for (Duration past{}; past < span; past += 1ms, ++turn_) {
+      Owned packet(sizeof(turn_));
+      store_be(packet.data(), turn_);
+      for (uint32_t from = 1; from <= count_; ++from) {
+        for (uint32_t step = 0; step < siblings_ && from != silent; ++step) {
+          const uint32_t to = (from + (turn_ + step) % (count_ - 1)) % count_ + 1;
+          if (to == silent) continue;
+          send(from, to, packet);
+          ++packets;
+        }
+      }
+      const size_t before = arrivals.size();
+      run_for(1ms);
+      for (const Arrival& one : std::span(arrivals).subspan(before))
+        longest = std::max<Duration>(longest, (turn_ - load_be<uint32_t>(one.packet.data())) * 1ms);
+    }
+  }
+  void forget() {
+    sent.clear();
+    arrivals.clear();
+    packets = 0;
+    longest = {};
+  }
+  void expect_each_once() {
+    run_for(100ms);
+    std::set<std::tuple<uint32_t, uint32_t, Owned>> distinct;
+    for (const Arrival& one : arrivals) distinct.emplace(one.from, one.to, one.packet);
+    EXPECT_EQ(distinct.size(), packets);
+    EXPECT_EQ(arrivals.size(), packets);
+  }
+
+  size_t packets = 0;
+  Duration longest{};
+
+ private:
+  uint32_t count_;
+  uint32_t siblings_;
+  uint32_t turn_ = 0;
+};
+
+TEST(Grid, ABusyForwarderTalksOnlyToItsRowAndColumn) {
+  Crowd crowd(25, 24);
+  crowd.talk_for(50ms);
+  EXPECT_EQ(most_peers(crowd), 4 + 4);
+  EXPECT_EQ(crowd.sent.size(), 25 * (4 + 4) * 50);
+  EXPECT_LE(crowd.longest, 2ms);
+  std::map<std::pair<uint32_t, uint32_t>, Owned> last;
+  for (const Network::Arrival& one : crowd.arrivals)
+    ASSERT_LT(std::exchange(last[{one.from, one.to}], one.packet), one.packet);
+  crowd.expect_each_once();
+}
+
+TEST(Grid, CostsASmallSiteOrAThinLoadNoHop) {
+  for (const auto& [forwarders, siblings] : {std::pair(15U, 14U), {25U, 8U}}) {
+    Crowd crowd(forwarders, siblings);
+    crowd.talk_for(50ms);
+    EXPECT_EQ(crowd.longest, 1ms);
+    crowd.expect_each_once();
+  }
+}
+
+TEST(Grid, ARelayThatStopsCostsLittleTimeAndDoublesNothingWhenItGoesOn) {
+  constexpr uint32_t kRelay = 13;
+  Crowd crowd(25, 24);
+  crowd.talk_for(20ms, kRelay);
+  crowd.paused = kRelay;
+  crowd.talk_for(150ms, kRelay);
+  crowd.paused = 0;
+  crowd.talk_for(20ms, kRelay);
+  EXPECT_THAT(crowd.longest, testing::AllOf(testing::Gt(kBeat), testing::Lt(kBeat + 5ms)));
+  crowd.expect_each_once();
+}
+
+TEST(Grid, APathToARelayThatBreaksLosesNoParcel) {
+  Crowd crowd(25, 24);
+  crowd.broken = {{11, 13}};
+  crowd.talk_for(100ms, 13);
+  crowd.expect_each_once();
+}
+
+TEST(Grid, ARelayWhoseOwnPathIsBrokenIsLeftOut) {
+  Crowd crowd(25, 24);
+  crowd.broken = {{13, 3}};
+  crowd.talk_for(300ms, 13);
+  crowd.run_for(100ms);
+  crowd.forget();
+  crowd.talk_for(1200ms, 13);  // It is tried again meanwhile.
+  crowd.expect_each_once();
 }
 
 TEST(Dscp, EveryDatagramHasThatOfItsPacketsAlsoThroughARelay) {

@@ -53,6 +53,19 @@ class ArenaTest : public testing::Test {
   Arena arena_{pager_};
 };
 
+TEST_F(ArenaTest, AFewLongArraysCostNoPage) {
+  Arena patient(pager_, kPage);
+  for (int turn = 0; turn < 3; ++turn) {
+    patient.tidy();
+    EXPECT_EQ(patient.take(kPage), nullptr);
+    pager_.work();
+    EXPECT_TRUE(pager_.resident.empty());
+  }
+  EXPECT_EQ(patient.take(Arena::kLeastBytes), nullptr);
+  pager_.work();
+  EXPECT_NE(patient.take(Arena::kLeastBytes), nullptr);
+}
+
 TEST_F(ArenaTest, SmallArraysCostNoPage) {
   EXPECT_EQ(arena_.take(Arena::kLeastBytes - 1), nullptr);
   pager_.work();

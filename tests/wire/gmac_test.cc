@@ -29,7 +29,7 @@ TEST(Gmac, AgreesWithTheOrdinaryInterfaceAtEveryLength) {
   ClusterKey key{};
   std::ranges::generate(key, std::ref(random));
   Gmac gmac(key);
-  for (std::vector<uint8_t> message(1); message.size() <= 1500; message.push_back(0)) {
+  for (std::vector<uint8_t> message(1); message.size() <= 9000; message.push_back(0)) {
     std::array<uint8_t, kNonceBytes> nonce{};
     std::ranges::generate(nonce, std::ref(random));
     std::ranges::generate(message, std::ref(random));

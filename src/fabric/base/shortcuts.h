@@ -27,6 +27,7 @@ namespace ff {
   X(kEarlySacks, "early-sacks")                   \
   X(kSecondCopies, "second-copies")               \
   X(kDoubledDatagrams, "doubled-datagrams")       \
+  X(kGrid, "grid")                                \
   X(kRelief, "relief")                            \
   X(kFetchedRoutes, "fetched-routes")             \
   X(kPushedRoutes, "pushed-routes")               \

@@ -25,7 +25,6 @@ Seats::Seats(Node& node, std::function<void(ShardId, Seat)> changed)
     : node_(node),
       changed_(std::move(changed)),
       configs_(node.settings.shards, {.panel = Panel::of(SiteSet::first(node.settings.sites))}),
-      successions_(node.settings.shards),
       places_addresses_(has_affinity(node.settings)) {}
 
 void Seats::on_membership(const Membership& membership) {
@@ -44,14 +43,15 @@ void Seats::note_successions(SiteId site, const std::shared_ptr<const Seating>& 
   const std::shared_ptr<const Seating> before = std::exchange(seatings_[site], seating);
   if (seating->follows == Revision::kNone || (before && before->revision == seating->revision)) return;
   const bool seen = before && !before->seats.empty() && before->revision == seating->follows;
+  successions_[site].resize(configs_.size());
   for (size_t shard = 0; shard < seating->seats.size(); ++shard) {
     if (seating->seats[shard].since == seating->revision)
-      successions_[shard][site] = {seen ? before->seats[shard].since : seating->follows, seating->revision};
+      successions_[site][shard] = {seen ? before->seats[shard].since : seating->follows, seating->revision};
   }
 }
 
 bool Seats::follows(ShardId shard, SiteId site, Revision then) const {
-  const auto [from, until] = successions_[shard][site];
+  const auto [from, until] = successions_[site].empty() ? Succession{} : successions_[site][shard];
   const Seat& seat = configs_[shard].seats[site];
   return seat.votes() && from <= then && then < until && until == seat.since;
 }
@@ -184,8 +184,9 @@ void Seats::serialize(Archive& archive) {
   // The successor may have read a later seating.
   const size_t sites = archive.count(node_.settings.sites);
   Archive::require(sites <= kMaxSites);
-  for (auto& successions : successions_) {
-    for (Succession& own : std::span(successions).first(sites)) {
+  for (std::vector<Succession>& successions : std::span(successions_).first(sites)) {
+    successions.resize(configs_.size());
+    for (Succession& own : successions) {
       Succession carried = own;
       archive(carried);
       if (carried.second >= own.second) own = carried;

@@ -111,7 +111,7 @@ class Seats {
   std::function<void(ShardId, Seat)> changed_;
   InternedArray<ShardConfig> configs_;
   std::array<std::shared_ptr<const Seating>, kMaxSites> seatings_;
-  std::vector<std::array<Succession, kMaxSites>> successions_;
+  std::array<std::vector<Succession>, kMaxSites> successions_;  // By shard, once the site has had one.
   // Then any new seat is such news, since nothing asks again if the home of an address has been replaced.
   bool places_addresses_;
   NewSeat new_seat_;

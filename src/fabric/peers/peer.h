@@ -35,6 +35,7 @@ struct Peer {
     bool busy = false;
     uint32_t heard_in = 0;
     uint64_t sent_bytes = 0;
+    Time off_grid_until{};  // Kept by Grid, on the awake clock.
   };
 
   NodeInfo info;

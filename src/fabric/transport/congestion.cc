@@ -53,6 +53,8 @@ void Congestion::take_sample(Time now) {
     const PathTotals from = peer.intake.at_face_value();
     PathTotals to{.lost = peer.losses.reported_missing()};
     for (const Peer::Link& link : peer.links) to.sent += link.sent;
+    if (peer.info.site == own_site_)
+      to.sent -= peer.links[static_cast<size_t>(Channel::kTable)].sent;  // Parcels.
     inward.add(std::exchange(peer.sampled_from, from), from, peer.info.site == own_site_);
     outward.add(std::exchange(peer.sampled_to, to), to, peer.info.site == own_site_);
   });

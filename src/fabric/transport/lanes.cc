@@ -1,5 +1,7 @@
 #include "fabric/transport/lanes.h"
 
+#include <cmath>
+
 #include "hashing/mix.h"
 #include "membership/steering.h"
 
@@ -10,6 +12,8 @@ constexpr Duration kBetweenWeighings = 1s;
 // A peer becomes busy with this part of our bytes, and stays so with half as much.
 constexpr uint64_t kBusyPart = 24;
 constexpr size_t kNeighboursTried = 8;  // To stand in for a suspect forwarder.
+// Of the grid. A longer one would spread the relays' work more evenly, but a flush would have more datagrams.
+constexpr size_t kLongestSide = 7;
 
 uint32_t spread_of(NodeId a, NodeId b) {
   return static_cast<uint32_t>(remix(static_cast<uint64_t>(a) << 32 | static_cast<uint64_t>(b)));
@@ -92,6 +96,24 @@ Peer* Lanes::relay_to(const Peer& peer) const {
     relay = relay_to_forwarder(self, peer);
   }
   return relay != &peer && relay != &self ? relay : nullptr;
+}
+
+// The grid begins with the last lane, since a site's first forwarders are its monitors. Those that find no
+// room in it share the others' rows and columns, and relay nothing.
+Peer* Lanes::corner_toward(const Peer& sibling) const {
+  refresh();
+  const std::vector<Peer*>& serving = serving_[self_.site];
+  const Peer& self = *peers_.find(self_.id);
+  // A parcel is no sign of life, and names its sender by the id alone.
+  if (!large_ || serving.empty() || self.is_host || sibling.is_host || sibling.info.site != self_.site ||
+      self.verdict != Health::kAlive || sibling.verdict != Health::kAlive ||
+      registered_at(self_.id) > peers_.site(self_.site).view.known)
+    return nullptr;
+  const size_t side = std::min(static_cast<size_t>(std::sqrt(serving.size())), kLongestSide);
+  const auto place_of = [&](const Peer& peer) { return serving.size() - 1 - peer.place.lane.index; };
+  Peer* corner =
+      serving[serving.size() - 1 - (place_of(self) / side % side * side + place_of(sibling) % side)];
+  return corner != &self && corner != &sibling && &sibling != &self ? corner : nullptr;
 }
 
 // Forwarders of one number have the same seats in every site, as far as the sites are of one size.

@@ -24,6 +24,8 @@ class Lanes {
   Peer* forwarder_beside(const Peer& host, uint32_t spread) const;
   // Null if messages go straight to the peer.
   Peer* relay_to(const Peer& peer) const;
+  // The sibling in this forwarder's row and that one's column, unless it is one of the two: see grid.h.
+  Peer* corner_toward(const Peer& sibling) const;
 
   // A peer that gets much of our traffic is talked to, wherever it is: connections outlast changes of lanes.
   void note_sent(Peer& to, size_t bytes) {

@@ -25,6 +25,20 @@ struct Relayed {  // Their last hop.
   Bytes messages;
 };
 
+struct Parcel {  // Between two forwarders of a site: see fabric/transport/grid.h.
+  NodeId from;
+  NodeId to;
+  uint64_t sequence;  // On the flow-table channel, which siblings have no other use for.
+  bool urgent;
+  Bytes messages;
+
+  static constexpr Channel channel = Channel::kTunnel;  // NOLINT(readability-identifier-naming): as above.
+};
+struct Receipt {  // For the parcels of one of the asker's flushes.
+  uint64_t flush;
+  bool is_answer;
+};
+
 struct Outdated {  // To a startup forwarder: your id's numbers on this channel have been used up to here.
   uint64_t next;
   Channel channel;

@@ -93,6 +93,8 @@ Batch& Transport::begin(Peer& to, Channel channel, uint8_t dscp) {
   batch.dscp = dscp;
   batch.next = std::exchange(to.links[static_cast<size_t>(channel)].batch, &batch);
   restart(batch);
+  if (channel == Channel::kTunnel && to.info.site == self_.site && !to.is_host)
+    grid_.note_batch_for_sibling();
   return batch;
 }
 
@@ -114,7 +116,12 @@ void Transport::dispatch(Batch& batch) {
     return restart(batch);
   }
   if (batch.channel != Channel::kLiveness) lanes_.note_sent(to, batch.messages().size());
-  if (Peer& hop = next_hop(batch); &hop == &to) {
+  // One that is too long for a parcel may overtake the last, and must not do so again and again.
+  if (batch.writer.size() > room_ && grid_relay(batch) != nullptr) grid_.leave_out(to);
+  if (Peer* relay = grid_relay(batch)) {
+    grid_.send(*relay, {self_.id, to.info.id, header_for(to, Channel::kTable).sequence, batch.urgent,
+                        batch.messages()});
+  } else if (Peer& hop = next_hop(batch); &hop == &to) {
     transmit(batch);
   } else {
     relay_through(hop, batch);
@@ -209,7 +216,6 @@ void Transport::send_report(Peer& to, const msg::Arrivals& report, bool goes_rou
   Batch& batch = batch_for(to, Channel::kLiveness, 0);
   if (!batch.empty()) dispatch(batch);
   msg::write(batch.writer, report);
-  has_relayed_a_report_ = true;
   if (goes_round) {
     ++reports_sent_round_;
     bool has_third = false;
@@ -253,12 +259,25 @@ void Transport::enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& en
   Batch& batch = batch_for(hop, envelope.channel, dscp);
   batch.relays = true;  // If it is full, it must not go round by the batch that is being enclosed.
   const bool only_reports = batch.writer.size() == batch.reports_end && msg::checks_a_path(envelope.messages);
-  append(batch, envelope, settings_.max_datagram - kTagBytes);
+  append(batch, envelope);
   if (only_reports) batch.reports_end = batch.writer.size();
   batch.relays = true;
   batch.urgent |= urgent;
   batch.due = clocks_.now();
   if (envelope.channel == Channel::kTunnel && !settings_.bundle) dispatch(batch);
+}
+
+// Neither the batch that it may fill up nor the one that it joins becomes a parcel itself.
+void Transport::enclose(Peer& hop, const msg::Parcel& parcel) {
+  Batch& batch = batch_for(hop, Channel::kTunnel, 0);
+  batch.by_lanes = false;
+  enclose(hop, 0, parcel.urgent, parcel);
+  batch.by_lanes = false;
+}
+
+Peer* Transport::grid_relay(const Batch& batch) const {
+  return batch.by_lanes && batch.channel == Channel::kTunnel && batch.dscp == 0 ? grid_.relay_to(*batch.to)
+                                                                                : nullptr;
 }
 
 void Transport::relay_through(Peer& hop, Batch& batch) {
@@ -339,6 +358,17 @@ std::optional<Letter> Transport::unwrap(const Letter& letter, const msg::Relayed
   return Letter{from, true, relayed.messages, relayed.channel, letter.stale, letter.dscp};
 }
 
+// It is no sign of life, since its relay may have been paused.
+std::optional<Letter> Transport::unwrap(const Letter& letter, const msg::Parcel& parcel) {
+  if (!is_for_us(parcel) && !is_startup_forwarder_ && grid_.pass_on(*letter.from, parcel))
+    counters_.add(Counter::kRelayed);
+  Peer* from = is_for_us(parcel) ? peers_.find(parcel.from) : nullptr;
+  if (from == nullptr ||
+      !is_fresh(*from, {.channel = Channel::kTable, .sequence = parcel.sequence, .from = parcel.from}))
+    return std::nullopt;
+  return Letter{.from = from, .body = parcel.messages, .channel = Channel::kTunnel};
+}
+
 Peer& Transport::next_hop(const Batch& batch) const {
   return batch.relays ? *batch.to : paths_.next_hop(*batch.to, {.by_lanes = batch.by_lanes});
 }
@@ -350,15 +380,18 @@ Time Transport::flush() {
   return flush_until(clocks_.now());
 }
 
-// What is relayed goes first, since it joins other batches. Those may be new, and so grow the list.
+// What is relayed goes first, and then the parcels, since each joins other batches. Those may be new, and so
+// grow the list.
 template <typename Wanted>
 void Transport::dispatch_all(Wanted wanted) {
-  for (const bool only_relayed : {true, false}) {
+  const auto dispatch_if = [&](auto has_turn) {
     for (size_t index = 0; index < open_.size(); ++index) {  // NOLINT(modernize-loop-convert)
-      Batch& batch = *open_[index];
-      if (!batch.empty() && wanted(batch) && (!only_relayed || &next_hop(batch) != batch.to)) dispatch(batch);
+      if (Batch& batch = *open_[index]; !batch.empty() && wanted(batch) && has_turn(batch)) dispatch(batch);
     }
-  }
+  };
+  dispatch_if([&](const Batch& batch) { return &next_hop(batch) != batch.to; });
+  dispatch_if([&](const Batch& batch) { return grid_relay(batch) != nullptr; });
+  dispatch_if([](const Batch& /*batch*/) { return true; });
 }
 
 void Transport::flush_urgent() {
@@ -369,8 +402,8 @@ Time Transport::flush_until(Time limit) {
   lanes_.tick(clocks_.now());
   const auto is_due = [&](const Batch& batch) { return batch.due <= limit; };
   dispatch_all(is_due);  // These take pongs along, which then need no datagram of their own.
-  Time next = watch_.tick();
-  if (std::exchange(has_relayed_a_report_, false)) dispatch_all(is_due);
+  Time next = std::min(watch_.tick(), grid_.tick());
+  dispatch_all(is_due);
   std::erase_if(open_, [&](std::unique_ptr<Batch>& batch) {
     if (!batch->empty()) {
       next = std::min(next, batch->due);
@@ -472,7 +505,8 @@ std::optional<Letter> Transport::open(Bytes datagram) {
       Batch& batch = batch_for(*from, Channel::kTunnel, 0);
       if (!batch.empty()) dispatch(batch);
       batch.relays = true;
-      dispatch(append(batch, msg::Outdated{next, header.channel}, room_));
+      batch.by_lanes = false;
+      dispatch(append(batch, msg::Outdated{next, header.channel}));
     }
     return drop(Counter::kDatagramReplayed);
   }

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "fabric/base/ports.h"
+#include "fabric/transport/grid.h"
 #include "fabric/transport/path_watch.h"
 #include "packet/dscp.h"
 #include "table/pacing.h"
@@ -56,7 +57,7 @@ class Transport {
   void send(Peer& to, const Message& message, bool urgent) {
     uint8_t dscp = 0;
     if constexpr (kCarriesPacket<Message>) dscp = dscp_of(message.packet);
-    Batch& batch = append(batch_for(to, msg::kChannelOf<Message>, dscp), message, room_);
+    Batch& batch = append(batch_for(to, msg::kChannelOf<Message>, dscp), message);
     batch.due = std::min(batch.due, clocks_.now() + msg::kPatience<Message>);
     batch.urgent |= urgent;
     if (kCarriesPacket<Message> && !settings_.bundle) dispatch(batch);
@@ -64,7 +65,7 @@ class Transport {
   // For a flow-table message that must not wait behind the others.
   template <typename Message>
   void send_on(Channel channel, Peer& to, const Message& message) {
-    append(batch_for(to, channel, 0), message, room_).due = clocks_.now();
+    append(batch_for(to, channel, 0), message).due = clocks_.now();
   }
   // At once, in a datagram of its own and by no lane, so that no busy forwarder holds it up.
   template <typename Message>
@@ -72,7 +73,7 @@ class Transport {
     Batch& batch = batch_for(to, msg::kChannelOf<Message>, 0);
     if (!batch.empty()) dispatch(batch);
     batch.by_lanes = false;
-    dispatch(append(batch, message, room_));
+    dispatch(append(batch, message));
   }
   // A message to a node that we do not know is lost.
   template <typename Message>
@@ -93,6 +94,12 @@ class Transport {
   std::optional<Letter> open(Bytes datagram);
   void pass_on(const Letter& letter, const msg::Relay& relay);
   std::optional<Letter> unwrap(const Letter& letter, const msg::Relayed& relayed);
+  std::optional<Letter> unwrap(const Letter& letter, const msg::Parcel& parcel);
+  bool is_for_us(const msg::Parcel& parcel) const { return parcel.to == self_.id; }
+  // A startup forwarder relays no parcels.
+  void on_receipt(Peer& from, const msg::Receipt& receipt) {
+    if (!is_startup_forwarder_) grid_.on_receipt(from, receipt);
+  }
   // kNone unless the datagram is authentic, and was sent to this node's address.
   NodeId receiver_of(Bytes datagram);
   // The next of this node's messages to itself. They last until the next call.
@@ -133,6 +140,7 @@ class Transport {
   void serialize(Archive& archive);
 
  private:
+  friend class Grid;
   friend class PathWatch;
 
   template <typename Message>
@@ -150,10 +158,10 @@ class Transport {
   }
 
   template <typename Message>
-  Batch& append(Batch& batch, const Message& message, size_t room) {
+  Batch& append(Batch& batch, const Message& message) {
     const Writer::Mark before = batch.writer.mark();
     msg::write(batch.writer, message);
-    if (batch.writer.size() > room && before.size > batch.empty_size) {
+    if (batch.writer.size() > room_ && before.size > batch.empty_size) {
       batch.writer.rewind(before);
       dispatch(batch);
       msg::write(batch.writer, message);
@@ -174,6 +182,8 @@ class Transport {
   void copy_heartbeats(Batch& batch);
   template <typename Envelope>
   void enclose(Peer& hop, uint8_t dscp, bool urgent, const Envelope& envelope);
+  void enclose(Peer& hop, const msg::Parcel& parcel);
+  Peer* grid_relay(const Batch& batch) const;
   msg::Address address_for(const Peer& hop, const Peer& to) const;
   Peer* learn(const msg::Address& address);
   Peer& next_hop(const Batch& batch) const;
@@ -202,9 +212,9 @@ class Transport {
   TunnelTokens tokens_{settings_.keys.cluster};
   Paths paths_;
   PathWatch watch_{settings_, self_, clocks_, peers_, paths_, *this};
+  Grid grid_{settings_, clocks_, peers_, lanes_, paths_, *this};
   size_t room_;  // For a batch that may yet be put in an envelope.
   size_t reports_sent_round_ = 0;
-  bool has_relayed_a_report_ = false;
   TokenBucket spare_pings_{20, 20};
   Time flush_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
