@@ -179,3 +179,23 @@ That fits the known issue of starved monitors, though we did not trace it. The h
 Our wrong guess was that leaving out one run's starved machines would clean the next. The stolen time moves between machines within minutes.
 
 **Where it stands.** The largest valid run is still run 8. To go further needs machines whose cores are their own, or a fabric that takes a slow forwarder's shards and monitor's duty away from it. The second changes the protocol.
+
+## In slow motion
+
+Every run here is [in slow motion](slow-motion.md), with the files of `scenarios/whole/`. A tenth has a tenth of the load, the forwarders and the hosts, so each node has its load of the whole.
+The machine ran compilers too, and in runs 19 to 24 its host took 30 to 70% of its CPU. That made the same work read up to half dearer from one minute to the next. None was void, and **none held.**
+None had a wrong answer or a hang.
+
+| Run | Scenario | Commit | Clock | Late; only a FIN | Resets late; the last, ms | Refused: in the fault; in a calm | Other |
+|---|---|---|--:|--:|--:|--:|---|
+| 18 | The whole | 6ed565cc | 23 | 4,314; 217 | 3; 2,059 | 578,106; 0 | [Where its time went](where-the-time-goes.md) |
+| 19 | A tenth, three copies | c83e2779 | 30 | 232; 11 | 0; 1,869 | 5,612; 0 | No forwarder was quite full. |
+| 20 | A tenth, UDP | c83e2779 | 24 | 231; 22 | 0; 1,993 | 14,457; 0 | One new flow had its answer after 2,025 ms. The median reset is 250 ms later than TCP's. |
+| 21 | A tenth, one neighbour | c83e2779 | 30 | 17,404; 1,417 | 72,907; 2,861 | 102,102; 8,101 | Two attempts were answered late. The neighbour's load doubles, and it was full for three seconds. |
+| 22 | A tenth, a cut | c83e2779 | 29 | 2,076; 230 | 0; 1,995 | 25,787; 83,909 | The calm refusals were at [the site's return](return-after-a-cut.md). |
+| 23 | A fiftieth, a cut, for a profile | c83e2779 | 4 | 2,222; 115 | 119; 2,086 | 6,453; 9 | The clock was too fast for the machine's stalls. |
+| 24 | A tenth, a cut, with the wait at the return | After 5117f2cf | 9 | 1,443; 139 | 0; 2,059 | 20,815; 0 | |
+
+Four more tenths ended at their start, because a compiler cache had given the build an object of other sources.
+
+**`--slow auto` suits the whole load better than a tenth on such a machine.** It waits out every stall of every core. Run 22 took 878 real seconds, and run 24 with a fixed clock 404.

@@ -72,3 +72,20 @@ The relay's heap had 8% of its time in a profile. A B-tree in its place was not 
 
 An exchange still touches seven random pages: the client three times, the session twice, and two indexes. Those waits are about a third of the workers' own time.
 The relay copies each datagram four times, and two copies would do. UDP ends and a game's own transport use the quick translation, but have no quick steps.
+
+## Fewer trips through the kernel
+
+In the first run of the whole load in slow motion the lab took 150 of 400 cores. Twelve client threads each sent a small datagram to each of 300 forwarders every millisecond, though
+those read only every 3 ms. So the clients now wake as seldom as the scenario's `batch_ms`, up to 3 ms, and the workers and the relay send their jumbo datagrams in runs.
+The longer wait is charged to the fabric, so no judgement is looser. The tables' pages are taken by several threads, where one had needed 44 real seconds.
+
+**This makes drills cheaper, and no real fleet.** Three labs ran side by side in slow motion, with the same nodes and 1.2 million connections. The two changes were not timed apart.
+
+| Cores, one run | Clients | Servers | Relay | Core-µs for a connection-second |
+|---|--:|--:|--:|--:|
+| Before | 2.35 | 1.58 | 1.07 | 4.2 |
+| After | 1.94 | 1.40 | 0.94 | 3.6 |
+| Not kept: the heap on huge pages too | 2.04 | 1.43 | 0.97 | 3.7 |
+
+The aim of 2.2 µs is missed, and memory is unchanged at about 930 bytes a connection. In the whole run, a quarter of the clients' time and over a third of the servers' was in the four functions
+that wait for their ends' cache lines. The guess that small pages under the segments in flight caused those waits was wrong. Only ends of one line would help, and they would also halve the memory.
