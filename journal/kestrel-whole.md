@@ -199,3 +199,9 @@ None had a wrong answer or a hang.
 Four more tenths ended at their start, because a compiler cache had given the build an object of other sources.
 
 **`--slow auto` suits the whole load better than a tenth on such a machine.** It waits out every stall of every core. Run 22 took 878 real seconds, and run 24 with a fixed clock 404.
+
+## In slow motion on ten machines
+
+**The question.** After the work on lateness, the storm, the datagrams within a site and the votes' memory, does the whole load hold, and where does its time go now?
+The one machine was losing 60% of its CPU to its host, and a single borrowed one has too little memory. Ten of 8 cores are the fewest that have the memory, and give each site
+a whole number of forwarders and hosts in each column. There is one run, on a fresh seed, with a clock that is 14 times slower, for 40 core-hours at most. It is void by the drill's own rules.
