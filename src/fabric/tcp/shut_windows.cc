@@ -117,6 +117,12 @@ bool ShutWindows::follow_segment(const Hold& hold, const Packet& packet) {
   Guard* guard = guard_of(hold);
   if (guard == nullptr || guard->step == Guard::Step::kOpened) return false;
   if (is_beyond_a_hole(hold, packet)) back_at_[guard->site] = node_.now();
+  // After a timeout, Linux would send the new writes before a second lost segment (RFC 5682). So the ACK
+  // leaves with the window still shut.
+  if (guard->step == Guard::Step::kShut && guard->kept.empty() && !is_beyond_a_hole(hold, packet)) {
+    guard->due = std::min(guard->due, node_.now() + kDelayedAck);
+    return false;
+  }
   // Of two segments, only one can have been the probe.
   const bool is_first = guard->kept.empty() || packet.seq == guard->kept_seq;
   const Time from = is_first && is_beyond_a_hole(hold, packet) ? sack_counts_from(*guard) : node_.now();
@@ -153,7 +159,9 @@ void ShutWindows::follow_server(const Hold& hold, const Packet& packet, MutableB
   Guard* guard = guard_of(hold);
   if (guard == nullptr || packet.kind != PacketKind::kTcp || packet.has(tcp::kSyn | tcp::kRst)) return;
   guard->window = tcp_window(packet);
-  if (guard->step == Guard::Step::kShut) set_tcp_window(bytes, 0);
+  if (guard->step != Guard::Step::kShut) return;
+  set_tcp_window(bytes, 0);
+  if (guard->kept.empty() && guard->due <= node_.now() + kDelayedAck) guard->due = node_.now();
 }
 
 Time ShutWindows::tick() {
