@@ -72,7 +72,7 @@ void EarlyQuestions::ask(Hold& hold) {
   if (is_half_open) timer.votes = ClientTimer::span_of(node_.peers.longest_round_trip() / 2);
   const Duration way = longest_way(node_, timer, hold.via_site());
   // The ACKs that are on their way to a busy client start its timer again.
-  const bool is_busy = timer.samples > timer.rounds + timer.rounds / 2 + 1;
+  const bool is_busy = timer.is_busy(node_.now());
   const Duration timeout = timer.estimate().timeout + (is_busy ? timer.trip : Duration{});
   const Duration second_comes = timeout + 3 * way - Duration{timer.trip} / 2;
   if (second_comes + kTimerError / 2 <= kOutageAllowed || !questions_.take(node_.now())) return;

@@ -93,6 +93,7 @@ void ShutWindows::guard(Hold& hold, const ClientTimer& timer, Time began) {
   if (timer.window == 0 || timer.is_guarded || hold.server_window_shut ||
       !node_.settings.takes(Shortcut::kShutWindows))
     return;
+  if (timer.is_busy(node_.now())) return;  // It has lost many segments, and its next writes will show that.
   const Duration timeout = timer.estimate().timeout;
   // A longer one is late itself. Or the client delayed its handshake's last ACK, and has a far shorter one.
   if (timeout > kOutageAllowed || !needs_guard(node_, timer, hold.via_site()) ||
