@@ -84,7 +84,7 @@ void ShutWindows::on_gap(Hold& hold, Time began) {
 // misses it.
 void ShutWindows::on_move(Hold& hold, const Packet& packet) {
   back_at_[hold.via_site()] = node_.now();
-  if (is_bare_ack(packet) && is_beyond_a_hole(hold, packet))
+  if (!hold.awaited && packet.kind == PacketKind::kTcp && is_beyond_a_hole(hold, packet))
     guard(hold, hold.timer(), node_.now() - way_from(node_, hold.via_site()) - kSuspectAfter);
 }
 
