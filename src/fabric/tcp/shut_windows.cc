@@ -100,6 +100,7 @@ void ShutWindows::guard(Hold& hold, const ClientTimer& timer, Time began) {
       !new_guards_.take(node_.now()))
     return;
   mark(hold, timer, true);
+  began -= kBeat;  // The news of it may have waited for a monitor's beat.
   const Time due = began + timeout - kTimerError - longest_way(node_, timer, hold.via_site());
   guards_.try_emplace(
       hold.id, Guard{.hold = &hold, .timer = timer, .site = hold.via_site(), .began = began, .due = due});
