@@ -60,7 +60,8 @@ class Trial:
     protocol: str = "tcp"
     ip: int = 4
     is_skewed: bool = False
-    displaced: str = ""  # Unless empty, the first site is lost under load.
+    displaced: str = ""  # Unless empty, the event befalls the first site under load.
+    event: str = "site_down"
 
     def matrix(self) -> Matrix:
         sites = range(len(self.links))
@@ -101,7 +102,7 @@ lifetime_ms = {20000 if self.displaced else 500}
             if self.placement == "claimed":
                 text += f'[[event]]\nat_ms = 0\ndo = "backend_claim"\nsite = {group}\nbackend = 0\n'
                 text += f"port = {7000 + group}\n"
-        return text + ('[[event]]\nat_ms = 3000\ndo = "site_down"\nsite = 0\n' if self.displaced else "")
+        return text + (f'[[event]]\nat_ms = 3000\ndo = "{self.event}"\nsite = 0\n' if self.displaced else "")
 
 
 def trials() -> dict[str, Trial]:
@@ -110,6 +111,7 @@ def trials() -> dict[str, Trial]:
         listed[f"{name}-plain"] = replace(three, mapped=False)
         listed[name] = three
         listed[f"{name}-wrong"] = replace(three, wrongly=0.1)
+        listed[f"{name}-wrong-udp"] = replace(three, wrongly=0.1, protocol="udp")
         listed[f"{name}-skewed"] = replace(three, is_skewed=True)
         listed[f"{name}-partners"] = replace(three, partners=min(len(three.links), 8))
         variants = {
@@ -119,8 +121,10 @@ def trials() -> dict[str, Trial]:
         }
         for displaced in ("nearest", "spread"):
             for protocol in ("tcp", "udp"):
-                lost = replace(three, placement="claimed", protocol=protocol, displaced=displaced)
-                variants[f"loss-{displaced}-{protocol}"] = lost
+                lost = replace(three, protocol=protocol, displaced=displaced)
+                variants[f"loss-{displaced}-{protocol}"] = replace(lost, placement="claimed")
+                variants[f"near-loss-{displaced}-{protocol}"] = lost
+                variants[f"drain-{displaced}-{protocol}"] = replace(lost, event="site_drain")
         for variant, trial in variants.items():
             listed[f"{name}-{variant}-plain"] = replace(trial, mapped=False)
             listed[f"{name}-{variant}"] = trial
@@ -155,7 +159,8 @@ def run(command: list[str], folder: Path, trial: Trial) -> str:
     if table_bytes := report["cost"]["replication_bytes"]:  # A twin counts none.
         text += f"; {table_bytes / len(waits):.0f} table bytes each"
     if trial.displaced:
-        text += f"; added delay {report['added_delay_ms']}; {report['connections']['refused']} refused"
+        text += f"; most delay {report['added_delay_ms']['max']}, last reset {report['reset_ms']['max']}"
+        text += f"; {report['connections']['refused']} refused"
     return text + f"; violations { {kind: n for kind, n in report['violations'].items() if n} }"
 
 

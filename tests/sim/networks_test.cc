@@ -66,14 +66,18 @@ TEST(Networks, WithOneEachWaitsOnlyForTheNextSite) {
 }
 
 TEST(Networks, AWrongEntryCostsOnlyTime) {
-  Stage stage(mapped(in_regions(Placement::kNearest), /*off_by=*/3));
-  EXPECT_LT(waits_at_connect(stage).back(), 2 * (kBetweenRegions + kWithinARegion) + 3ms);
-  EXPECT_EQ(stage.fleet.counters()[Counter::kRegionOwn], 0U);
-  stage.expect_all_go_on();
+  for (const auto& [udp, round_trips] : {std::pair(0, 1), std::pair(1, 2)}) {
+    Plan plan = mapped(in_regions(Placement::kNearest), /*off_by=*/3);
+    plan.traffic.udp = udp;
+    Stage stage(plan);
+    EXPECT_LT(waits_at_connect(stage).back(), round_trips * 2 * kBetweenRegions + 3ms);
+    EXPECT_EQ(stage.fleet.counters()[Counter::kRegionOwn], 0U);
+    stage.expect_all_go_on();
+  }
 }
 
 TEST(Networks, AClaimedPortsPlayersWaitNoLongerWhereverItsServerIs) {
-  Stage stage(mapped(in_regions(Placement::kClaimed)));
+  Stage stage(mapped(in_regions(Placement::kNearest)));
   stage.world.etcd.claim({0, kGamePort}, stage.fleet.hosts.back().node().id);
   stage.run_for(2s);
   EXPECT_LT(waits_at_connect(stage).back(), 2 * kWithinARegion + 3ms);
@@ -140,7 +144,7 @@ TEST(Networks, StartupForwardersFindTheRoutesWithoutTheMap) {
   stage.run_for(2s);
   stage.world.etcd.lose_leader();
   stage.kill_every_forwarder(0ms);
-  stage.run_for(20s);
+  stage.run_for(6s);
   stage.world.etcd.elect();
   stage.progress.require_ready();
   stage.expect_all_go_on();

@@ -63,3 +63,10 @@ def test_known_issue_routers_may_take_a_whole_second(tmp_path: Path) -> None:
 @pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
 def test_known_issue_every_site_may_stall_for_half_a_second(tmp_path: Path) -> None:
     demand_deadlines("stall-of-every-site", tmp_path)
+
+
+def test_mapped_players_wait_for_their_region_and_nobody_is_late_when_they_leave_it(tmp_path: Path) -> None:
+    figures = run("regions", tmp_path)
+    assert figures["verdict"] == "held"
+    assert figures["connections"]["moved_survived"] >= 200
+    assert figures["setup_ms"]["p50"] < 110  # With no map it is 168.
