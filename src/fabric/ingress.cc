@@ -54,7 +54,11 @@ Ingress::Group Ingress::stage(std::span<const Bytes> packets, Group room) {
   for (size_t index = 0; index < group.size(); ++index) {
     new (&group[index].packet) Packet(parse_packet(packets[index], Direction::kToServer));
   }
-  for (Staged& next : group) new (&next.key) Key(node_.hasher.key(next.packet.flow));
+  // A routed packet needs no map, so the bucket stands for its shard. find_routes() corrects the others'.
+  for (Staged& next : group) {
+    const uint64_t hash = node_.hasher.hash(next.packet.flow);
+    new (&next.key) Key{next.packet.flow, bucket_of(hash, node_.settings.shards), hash};
+  }
   for (const Staged& next : group) cache_.prefetch(next.key);
   for (const Staged& next : group) {
     if (next.packet.is_syn()) openings_.prefetch(next.key);
@@ -68,7 +72,9 @@ void Ingress::find_routes(Group group) {
     next.host = next.cached != nullptr ? node_.peers.find(next.cached->host) : nullptr;
     next.found_at = cache_.changes();
     next.is_stranded = next.host != nullptr ? next.host->verdict != Health::kAlive : !next.packet.is_syn();
-    if (next.host == nullptr || next.is_stranded) home_.seats().prefetch(next.key.shard);
+    if (next.host != nullptr && !next.is_stranded) continue;
+    if (node_.hasher.networks() != nullptr) next.key = node_.hasher.key(next.packet.flow);
+    home_.seats().prefetch(next.key.shard);
     if (!next.is_stranded) continue;
     lookups_.prefetch(next.key);
     if (next.cached != nullptr) continue;
@@ -104,7 +110,7 @@ void Ingress::steer_group(Group group, Time received) {
 [[gnu::always_inline]] inline bool Ingress::tunnel(const Packet& packet, const Key& key, Time received,
                                                    Route route, Peer* host, DatagramName name) {
   if (host == nullptr || !node_.peers.alive(*host)) {
-    lookups_.on_doubtful_route(key, packet, received, route, name);
+    lookups_.on_doubtful_route(node_.hasher.key(key.flow), packet, received, route, name);
     return false;
   }
   name ? node_.tunnel(route, packet.bytes, name)
