@@ -110,6 +110,22 @@ TEST(KnownIssueExits, TcpIsInTimeThoughItsDeadExitWasFarAway) {
   expect_known_issue("added", [&] { EXPECT_LE(added / 1ms, 1000); });
 }
 
+TEST(KnownIssueExits, AnAgentThatHasJustStartedSendsItsFirstReplies) {
+  Clouded stage(1, SiteSet::only(2));
+  Process& host = *stage.hosts_of(1).front();
+  stage.world.etcd.claim({0, kGamePort}, host.node().id);
+  stage.world.plan.traffic.udp = 0;
+  stage.run_for(1s);
+  host.crash();
+  const std::vector<Client*> clients = stage.players.connect_newcomers(24);
+  stage.run_for(60ms);
+  host.restart();
+  stage.run_for(800ms);
+  const auto waiting =
+      std::ranges::count_if(clients, [](Client* client) { return !client->connection().established; });
+  expect_known_issue("waiting", [&] { EXPECT_EQ(waiting, 0); });
+}
+
 TEST_P(AnExit, MayBeCutOffFromItsHost) {
   Clouded stage(GetParam(), SiteSet::all());
   for (Process* forwarder : stage.fleet.forwarders_of(1))
