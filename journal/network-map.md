@@ -3,6 +3,20 @@
 With nearest placement, claims or server ids, the hash chooses the panel but not the host. On 24 sites the median player then waited 128 ms for votes, beside a server in its own site.
 Fewer copies do not help, since the panel is anywhere. So the client's network now chooses the shard. [The manual](../docs/operate/regions.md) has the results, which `experiments/regions.py` measures.
 
+## The result
+
+Drills of real processes in real time, three runs each, with the median wait in ms and the table channel's bytes for a connection:
+
+| | No map | A map |
+|---|--:|--:|
+| 24 sites, three copies | | 23.0 to 23.2; 489 |
+| 24 sites, five copies | 129.1 to 130.0; 1,336 | 26.9 to 28.6; 977 |
+| Kestrel, three copies | 150.9 to 151.0; 536 | 76.9 to 77.0; 400 |
+| The same, UDP over IPv6 | | 76.0; 432 |
+| The same, TCP, with partners | | 6.0; 424 |
+
+In virtual time, with a player's claimed server in any of the sites, the median fell from 63 to 4 ms on Kestrel's links, and from 57 to 8 on 24 sites. With one address opening 38% of the connections it was 73 and 16 ms.
+
 ## The floor
 
 A silent client can be reset only if a second site knows of it before its server answers. So no design is quicker than one round trip to the nearest site, or to the second nearest if two losses are to close nothing.
@@ -37,6 +51,9 @@ record's shard in 2 bytes beside the index, so a list reads 32 buckets of 4,096 
 
 A longest-prefix trie was not needed. The prefixes are flattened into sorted ranges, with an index on the first 18 bits. IPv6 points were at first cut to 64 bits, which was wrong: NAT64 puts whole IPv4 networks below a /96.
 
+A search with no branches, which was to let several lookups overlap, failed. In three alternating runs with a million networks a key took 57 to 89 ns against 74 to 117 for IPv4, but 624 to 864 against 350 to 372 for IPv6,
+whose index does not narrow the search. The ingress hashes a packet first and looks it up only if it has no route, so open connections never meet the map.
+
 ## Who hears of a route
 
 The plan was to tell only the panel and the host's site, of every mapped flow. In a twin of Kestrel's sites with claimed ports, 12,000 UDP flows, a site's loss and its players spread over the world, that made 203 flows late where none had been.
@@ -44,5 +61,8 @@ A moved datagram found no hint, and began a round that its own host's votes then
 
 - A mapped flow is told to every site unless its host is at the anchor, or was placed nearby. That is the rule that TCP had.
 - Outside the panel, a mapped datagram with no route is first passed to the anchor, and starts a round only if it comes back.
+
+That left none late. On 24 sites, four such losses left nobody late with a map, and one TCP connection without. The price is a second round trip for a wrongly mapped new flow. Seed 106451 then refused one with address
+affinity, which spends two more, so such services keep their hints everywhere.
 
 Passing it and starting the round at once was not built. It would spare a wrongly mapped flow a round trip, but each displaced flow would run a round during the storm, and its next datagrams would wait behind that round.

@@ -91,12 +91,9 @@ template <typename Point>
 SiteId SiteRanges<Point>::at(const IpAddress& address) const {
   const Point point = point_of(address);
   const uint32_t* bounds = &index_[static_cast<size_t>(point >> shift_)];
-  size_t first = bounds[0];
-  __builtin_prefetch(&sites_[first]);
-  // With no branch on the data, the searches for several packets overlap their waits for memory.
-  for (size_t count = bounds[1] - first + 1; count > 1; count -= count / 2)
-    first += count / 2 * (starts_[first + count / 2] <= point ? 1 : 0);
-  return sites_[first];
+  const auto later =
+      std::upper_bound(starts_.begin() + bounds[0] + 1, starts_.begin() + bounds[1] + 1, point);
+  return sites_[later - starts_.begin() - 1];
 }
 
 template class SiteRanges<uint32_t>;

@@ -44,8 +44,10 @@ bool is_placed_nearby(const Node& node, const Flow& flow) {
          claimant_of(node, flow) == NodeId::kNone;
 }
 
+// With address affinity an opening has no time to ask the region first, so such a flow is treated as any
+// other.
 bool is_mapped(const Node& node, const Flow& flow) {
-  return node.settings.networks && node.settings.networks->site_of(flow);
+  return node.settings.networks && node.settings.networks->site_of(flow) && !address_key(node, flow);
 }
 
 void count_region(Node& node, const Flow& flow) {
