@@ -33,7 +33,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received, Datag
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
   // A process that keeps pausing may never end this case, so the client's next try goes to another site.
-  if (udp && open_case->attempt && open_case->attempt->failure &&
+  if (udp && open_case->attempt && received - open_case->attempt->since >= kRefuseFlowAfter &&
       node_.clocks.since_pause() < kSuspectAfter) {
     for (const SiteId site : node_.peers.sites_nearest_first()) {
       if (site == node_.self.site || !seats_.alive(key.shard, site)) continue;
