@@ -13,7 +13,10 @@ A stress test of 0.5.1 lost a site while others were short of CPU. All figures a
 |---|---|
 | Each pause counts for 600 ms, so the third relieves. A site whose forwarders all keep pausing is relieved as a whole, if the other sites have time. | The neighbour: no late reset or delivery in 12 seeds, and one late answer in each of 3. The starved nodes: no late TCP reset in 4 seeds. |
 | A dead site's UDP flows are ended by real time. A process that waits 90 ms for its core counted only 70% of it. | The starved nodes: 12 late errors in 4 seeds became none. |
-| A forwarder that has just paused passes the next try of a failed UDP flow to another site. | The neighbour: 2 of those 3 late answers are in time. |
+| A forwarder that has just paused passes a later try of a waiting UDP flow to another site. | The neighbour: 2 of those 3 late answers are in time. |
+
+With all three, each scenario held on 4 of 5 fresh seeds. The neighbour's fifth had a refusal after 2,008 ms, and a young TCP connection that was 1.1 s late. The other's had one silent client's reset after 2.2 s.
+Those were not traced. The neighbour's seed 5 still answers one UDP flow after 2.1 s.
 
 Only pauses relieve a whole site. One that is merely overloaded would hand all its load to the next.
 

@@ -10,4 +10,7 @@ A panel of three or five is not affected, but passes through an even size when a
 
 A first form held only for TCP, and only with no majority of sites in sight. But a UDP flow got its error in the same way, and a side that has just regained a majority may be as stale.
 
+**Cost.** If an even split halves an even panel, a new UDP flow now waits for the split's end, as it does where its side has fewer of the voters. It used to be refused. The simulator's judge
+demanded that refusal (`--seed 2520 --kind one-fault` at commit 333cee7e), and no longer does. A place can move, and a flow open, in the 200 ms before the other half suspects the split.
+
 **Test.** `Panels.HalfOfAPanelEndsNoConnectionThatOpenedAfterAPlaceMoved`.

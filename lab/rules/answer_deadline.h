@@ -29,7 +29,7 @@ struct Division {
 // The position of the try from which the 2 s count, which is `tries.size()` if the flow is still waiting. A
 // minority knows nothing of the hosts beyond it. A half knows that they lack the flow, unless its 5-tuple has
 // been used before, or its round began before the split was suspected and may have won unheard, or most of
-// its shard's `voters` are in the other half.
+// its shard's `voters` are in the other half. With fewer copies, half of them there can seat a new voter.
 inline size_t try_that_counts(std::span<const Try> tries, const Division& division, bool is_reused = false,
                               SiteSet voters = SiteSet::all()) {
   voters = voters & SiteSet::first(division.side.size());
@@ -44,7 +44,9 @@ inline size_t try_that_counts(std::span<const Try> tries, const Division& divisi
     if (own_side != division.side.size()) return own_side < division.side.size();
     const size_t beyond =
         voters.count([&](SiteId site) { return division.side[site] != division.side[one.site]; });
-    return is_reused || 2 * beyond > voters.size() || tries.front().at < division.from + cut_known_within;
+    const size_t new_voters = voters.size() < division.side.size() ? 1 : 0;
+    return is_reused || 2 * beyond + new_voters > voters.size() ||
+           tries.front().at < division.from + cut_known_within;
   };
   const auto first = std::ranges::find_if(tries, waits);
   if (first == tries.end() || first->at - tries.front().at > kHarmlessWait) return 0;
