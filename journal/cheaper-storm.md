@@ -42,6 +42,7 @@ The heap grew by 320 to 390 MB in the loss, in place of 520 to 600.
 Neither shortcut is a new rule. `spec/ending.pml` already lets any set of homes answer, and the main model lets a home never deposit.
 A late deposit has a cost all the same: if three of a shard's homes lose their ledgers within those 2 s, the shard refuses newcomers until the dead hosts have lapsed.
 `tests/sim/storm_test.cc` has that case and the other second faults, and two random runs in seven take every death for a storm.
+With that forced on, 299 scripted tests of deaths, stalls and lossy links passed, and so did 100 random runs.
 
 ## Figures
 
@@ -58,6 +59,7 @@ No answer was wrong. A calm second took 4% more in the later build, but so did t
 
 That build asked only the minders until 175 ms before the verdict. With nobody to spare, one slow home or lost datagram then means a second question, and we take that for the cause of the late reset.
 So the limit is now 350 ms. Silent hosts are also reviewed twice a beat and not in every pass, and lie in arrays: with 240 hosts, those two had been 3% of a forwarder's storm.
+These last changes were not timed.
 
 ## Not built
 
