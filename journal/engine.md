@@ -59,14 +59,14 @@ Without the tunables, a packet takes 57 to 96 ns at a million flows. An allocato
 
 ## The MAC
 
-intel-ipsec-mb gives the same tags with AVX-512 (`experiments/ipsec_mb_gmac.patch`). Timed alone:
+intel-ipsec-mb gives the same tags with AVX-512. Timed alone:
 
 | Bytes | OpenSSL, ns | intel-ipsec-mb, ns |
 |---|---|---|
 | 170 | 107 to 112 | 36 to 38 |
 | 1,100 | 271 to 285 | 80 to 84 |
 
-That would save about 19 ns of each bundled packet. It was not taken: the library is 12 MB and only for x86-64, so OpenSSL's path would have to stay beside it.
+That would save about 19 ns of each bundled packet. It was not taken: the library is 12 MB and only for x86-64, so OpenSSL's path would have to stay beside it. It [was taken later](crossing-the-kernel.md).
 
 ## The result
 

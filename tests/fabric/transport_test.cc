@@ -113,6 +113,7 @@ class Network : Ports {
     const NodeInfo info{NodeId{id}, static_cast<SiteId>(id / 100), address, address};
     Settings settings = fuzzing::small_settings();
     settings.forgone = lab::sim::forgone_by_environment();
+    settings.siblings_for_grid = 12;  // So that a site of 25 will do.
     nodes[id] = std::make_unique<Node>(settings, info, 0, static_cast<Ports&>(*this), now_);
     return info;
   }

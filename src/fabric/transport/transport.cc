@@ -93,8 +93,7 @@ Batch& Transport::begin(Peer& to, Channel channel, uint8_t dscp) {
   batch.dscp = dscp;
   batch.next = std::exchange(to.links[static_cast<size_t>(channel)].batch, &batch);
   restart(batch);
-  if (channel == Channel::kTunnel && to.info.site == self_.site && !to.is_host)
-    grid_.note_batch_for_sibling();
+  if (channel == Channel::kTunnel && lanes_.corner_toward(to) != nullptr) grid_.note_batch_for_sibling();
   return batch;
 }
 
