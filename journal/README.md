@@ -131,6 +131,7 @@ Entries from before 0.5.0 use these names:
 - [Nodes and sites that cannot hear](both-directions.md) (0.4.0)
 - [Going round a broken path](broken-paths.md) (0.3.0)
 - [Checks of paths kept a machine congested](congested-nodes.md) (0.5.0)
+- [A grid inside each site](grid.md) (0.6.0)
 - [A stalled agent is not a dead host](kernel-echo.md) (0.5.0)
 - [An agent's restart without a pause](restart-without-a-pause.md) (0.6.0)
 - [Lanes](lanes.md) (0.3.0)
@@ -264,6 +265,7 @@ Entries from before 0.5.0 use these names:
 - [Comparing with `baseline` and with Katran](comparing.md) (0.2.0)
 - [What the fixes of 0.4.0 cost together](cost-of-0.4.0.md) (0.4.0)
 - [What a new connection costs the forwarders](cost-of-opening.md) (0.3.0), superseded by [Openings in rings](openings-in-rings.md)
+- [Jumbo runs, a quicker MAC, and an idle node's memory](crossing-the-kernel.md) (0.6.0)
 - [The engine, a second time](engine.md) (0.2.0)
 - [One small table for each shard](flow-table.md) (0.1.0)
 - [Huge pages](huge-pages.md) (0.2.0)
