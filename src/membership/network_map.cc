@@ -140,11 +140,11 @@ std::optional<SiteId> NetworkMap::site_of(const IpAddress& client) const {
 std::optional<SiteId> NetworkMap::owner_of(ShardId shard) const { return if_known(owners_[shard]); }
 
 // Each shard of a pool takes a run of buckets, so that a host can list it from a small part of its index.
-ShardId shard_by(const NetworkMap& map, const Flow& flow, ShardId bucket) {
-  const std::optional<SiteId> site = map.site_of(flow);
+ShardId NetworkMap::shard_of(const Flow& flow, ShardId bucket) const {
+  const std::optional<SiteId> site = site_of(flow);
   if (!site) return bucket;
-  const std::vector<ShardId>& pool = map.contents().pools[*site];
-  return pool[bucket * pool.size() >> std::countr_zero(map.contents().shards)];
+  const std::vector<ShardId>& pool = contents_.pools[*site];
+  return pool[bucket * pool.size() >> std::countr_zero(contents_.shards)];
 }
 
 absl::InlinedVector<ShardId, 64> NetworkMap::buckets_of(ShardId shard) const {

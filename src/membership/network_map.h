@@ -76,6 +76,8 @@ class NetworkMap {
     return covers(flow) ? site_of(flow.client.address) : std::nullopt;
   }
 
+  // A tuple that is not mapped stays in the shard that has its bucket's number.
+  ShardId shard_of(const Flow& flow, ShardId bucket) const;
   // The site in whose pool the shard is.
   std::optional<SiteId> owner_of(ShardId shard) const;
   // Those in which the shard can have tuples.
@@ -91,8 +93,5 @@ class NetworkMap {
 inline uint16_t mark_of(const NetworkMap* map) {
   return map != nullptr ? static_cast<uint16_t>(1 + map->contents().digest % UINT16_MAX) : 0;
 }
-
-// A tuple that is not mapped stays in the shard that has its bucket's number.
-ShardId shard_by(const NetworkMap& map, const Flow& flow, ShardId bucket);
 
 }  // namespace ff

@@ -48,7 +48,7 @@ std::optional<SavedCopy> SavedCopy::load(const Config& config) {
     require_same_terms(config, fabric);
     Mirror mirror(config, read);
     std::shared_ptr<const Membership> membership = mirror.snapshot();
-    const auto networks = fabric.networks ? StoredMap::kept(config, *fabric.networks) : nullptr;
+    const auto networks = fabric.networks ? StoredMap::kept(config, fabric.networks) : nullptr;
     if (fabric.networks && !networks) throw Refused("the map of networks is not beside it");
     return SavedCopy{std::move(report), std::move(fabric), std::move(mirror), std::move(membership),
                      networks};

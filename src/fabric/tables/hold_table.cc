@@ -113,7 +113,7 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
              mark_count(memory, settings)),
       hasher_(settings.keys.hash_seed, settings.shards, settings.networks),
       index_(std::move(preview.index)),
-      shards_(std::make_unique_for_overwrite<ShardId[]>(settings.max_flows)),
+      shards_(std::make_unique_for_overwrite<ShardId[]>(settings.max_flows)),  // NOLINT(*-c-arrays)
       sizes_by_backend_(kMaxBackendsPerHost) {
   if (marks_.size() < settings.shards) throw std::invalid_argument("too little memory for the agent's table");
   if (!owner_of(memory)) {
