@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from gap import FAMILIES, GAP_MS, PLACES, PLAYERS_SITE, PORT, RTT_MS, Arena, topology, worst_net_delay_s
 from harness import Lab, readable, receive_exactly
+from one_host import add_setting
 from running_clock import Stopwatch, rest
 from stalls import STRICT
 
@@ -93,10 +94,18 @@ def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path
             assert_carries(match)
 
 
+def leave_all_to_agent(lab: Lab) -> None:
+    """Its kernel would carry these connections while it is away."""
+    add_setting(lab, "in_kernel = false")
+    lab.take_agent_away(1, 0, for_ms=0)
+    lab.wait_for_agent(1, 0)
+    assert lab.status(lab.backend(1, 0))["packet_path"] == "user_space"
+
+
 def test_both_ends_go_on_soon_after_a_slow_restart_of_the_agent(tmp_path):
     """The start itself takes 0.25 to 0.8 s, by the machine's load. NudgerTest has the deadline from there."""
     with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
-        lab.leave_kernel(1)  # Or the kernel would carry them meanwhile.
+        leave_all_to_agent(lab)
         arena = Arena(lab)
         matches = arena.join_every_kind(2)
         stood_s = arena.play(matches, "agent_restart", site=1, backend=0, restart_after_ms=600)
@@ -115,7 +124,7 @@ class LateError(Exception):
 @pytest.mark.xfail(strict=True, raises=LateError, reason="journal/strict-tests.md")
 def test_known_issue_an_agent_that_is_started_within_the_second_is_in_time(tmp_path: Path) -> None:
     with Lab(tmp_path, topology=topology(GAP_MS, RTT_MS, True)) as lab:
-        lab.leave_kernel(1)  # So every connection needs the agent.
+        leave_all_to_agent(lab)
         arena = Arena(lab)
         matches = [arena.join("quiet") for _ in range(32)]
         began = time.monotonic()

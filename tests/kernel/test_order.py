@@ -13,7 +13,7 @@ from harness import PROGRAM, SMALLEST_TOPOLOGY, TUN, Lab, wait_until
 from one_host import FORWARDER, HOST, is_in_kernel, one_host_lab
 
 SO_RCVBUFFORCE = 33
-SHORT, LONG, FRAGMENTED = 100, 1400, 4000
+SHORT, LONG, FRAGMENTED = 100, 1420, 4000
 Ends = tuple[socket.socket, socket.socket]
 
 

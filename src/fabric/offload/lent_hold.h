@@ -2,7 +2,6 @@
 // sequence numbers and times, and leaves any other to the gate. This file compiles for both.
 #pragma once
 
-#include "fabric/base/timing.h"
 #include "fabric/tables/window.h"
 #include "membership/ids.h"
 #include "membership/server_id.h"
@@ -65,10 +64,6 @@ struct LentTables {
   std::array<OwnId, kMaxServices> ids;
 };
 
-inline bool is_agent_away(const SlotsControl& control, uint64_t now_ns) {
-  return now_ns + (kKernelLease + kKernelRenewal - kSuspectAfter) / 1ns > load_once(control.last_ns);
-}
-
 template <Direction kDirection>
 bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet) {
   constexpr int kTries = 3;
@@ -113,9 +108,8 @@ bool passes_lent_hold(SlotsControl& control, Find find, const Packet& packet, co
     if (!control.is_leased(now_ns) || !follow_lent_numbers<kDirection>(*hold, version, packet)) return false;
   } else {
     LeftAt& left_at = hold->left_at(kDirection);
-    const bool would_overtake = left_at.is_pending(control.handling, now_ns) ||
-                                (tunnel.follows_sealed && control.handling.keeps_order());
-    if (!control.is_leased(now_ns) || (would_overtake && !is_agent_away(control, now_ns))) {
+    if (!control.is_leased(now_ns) || left_at.is_pending(control.handling, now_ns) ||
+        (tunnel.follows_sealed && control.handling.keeps_order())) {
       left_at.set(control.handling, now_ns);
       return false;
     }
