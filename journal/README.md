@@ -210,6 +210,7 @@ Entries from before 0.5.0 use these names:
 - [Real packets: TUN devices, policy rules and BIRD](kernel-datapath.md) (0.1.0)
 - [Asking BIRD whether a route is exported](asking-bird.md) (0.5.0)
 - [The host's table in the kernel, and its cost for a datagram](host-table.md) (0.5.0)
+- [The real path, at one host's share](real-path.md) (0.6.0)
 - [Bulk TCP through TUN devices: offloads](kernel-offloads.md) (0.2.0)
 - [One program for all threads, and its speed](one-program.md) (0.5.0)
 - [Open connections in the kernel](open-connections-in-the-kernel.md) (0.3.0)
@@ -260,6 +261,7 @@ Entries from before 0.5.0 use these names:
 - [The figures of 0.5.0](figures-0.5.md) (0.5.0)
 - [What limits the connections a core](capacity.md) (0.1.0)
 - [What an agent costs](agent-cost.md) (0.5.0)
+- [One cache line for a packet at the gate](gate-lines.md) (0.6.0)
 - [A closed connection's votes end as tombstones](tombstones.md) (0.6.0)
 - [The baseline](baseline.md) (0.1.0)
 - [Comparing with `baseline` and with Katran](comparing.md) (0.2.0)
