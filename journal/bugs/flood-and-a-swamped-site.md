@@ -29,3 +29,6 @@ It now goes out with every second beat, and the test passes with 98 ms. That is 
 The likely cause is a forwarder that votes promptly while its packets queue, so that the others feel no back-pressure.
 Two attempts failed: the inbox's shortest turn from 40 or 60 ms of delay changed nothing, and a half or a quarter of that turn left some runs failing.
 `KnownIssueOverload.NoForwarderFallsBehindAloneInARush` shows it.
+
+In 0.6.0 none of the 40 moments showed it at 108 connections a millisecond, which looked like a cure. It was none: at 126, all of 12 moments gave 141 to 228 ms,
+and all of 6 gave 128 to 204 ms before that release's work on cost. The test now uses that rate.

@@ -120,8 +120,8 @@ TEST(KnownIssueOverload, NoForwarderFallsBehindAloneInARush) {
   for (Duration calm = 490ms; calm < 530ms && worst < 100ms; calm += 1ms) {
     BusyFabric fabric;
     fabric.set_reconnects(false);
-    fabric.run_for(calm, 36, kPacketsPerMs);
-    worst = fabric.run_for(3s, 108, kPacketsPerMs).worst_delay;
+    fabric.run_for(calm, 42, kPacketsPerMs);
+    worst = fabric.run_for(3s, 126, kPacketsPerMs).worst_delay;
   }
   expect_known_issue("packets were late", [&] { EXPECT_LT(worst, 100ms) << "packets were late"; });
 }
