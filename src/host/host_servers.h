@@ -3,6 +3,8 @@
 // gone. It is the packet thread's.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <bitset>
 
 #include "control/config/config.h"
@@ -154,7 +156,7 @@ class HostServers {
   absl::flat_hash_map<bpf::PortKey, ClaimantsSocket> claimants_sockets_;  // Each port's last.
   std::bitset<UINT16_MAX + 1> changed_ports_;
   absl::flat_hash_set<bpf::PortKey> moved_ports_;               // Some of their flows have a new target.
-  absl::flat_hash_map<Endpoint, ClaimedTarget> new_claimants_;  // Of some of their targets.
+  absl::node_hash_map<Endpoint, ClaimedTarget> new_claimants_;  // Of some of their targets.
   bool has_changes_ = false;
   bool has_first_targets_ = false;  // Some of those ports may have got one.
   Time mended_at_{};
