@@ -146,14 +146,14 @@ TEST(Sealer, OpensWhatItSealed) {
   const auto opened = std::get<Opened>(Sealer({kKey}).open(datagram));
   EXPECT_EQ(boost::pfr::structure_tie(opened.header), boost::pfr::structure_tie(kHeader));
   EXPECT_EQ(opened.sender, kTcp4.client);
-  EXPECT_EQ(opened.body.size(), 4);
+  EXPECT_EQ(opened.body.size(), 5);
 }
 
 TEST(Sealer, ReadsNoPadding) {
   std::vector<uint8_t> datagram = sealed_with(kKey);
   datagram.resize(datagram.size() + 100, 7);
-  EXPECT_EQ(std::get<Opened>(Sealer({kKey}).open(datagram)).body.size(), 4);
-  EXPECT_EQ(std::get<Opened>(read_unchecked(datagram)).body.size(), 4);
+  EXPECT_EQ(std::get<Opened>(Sealer({kKey}).open(datagram)).body.size(), 5);
+  EXPECT_EQ(std::get<Opened>(read_unchecked(datagram)).body.size(), 5);
 }
 
 TEST(Sealer, RefusesEveryFlippedBitAndEveryTruncation) {
