@@ -141,8 +141,7 @@ void Fleet::launch(Role role, const std::function<void()>& idle) {
   std::deque<size_t> starting;
   const auto await_all_but = [&](size_t left) {
     for (; starting.size() > left; starting.pop_front()) {
-      await(
-          "a node did not register", [&] { return unregistered(starting.front()); }, idle);
+      await("a node did not register", [&] { return unregistered(starting.front()); }, idle);
     }
   };
   for (const size_t node : order) {
@@ -176,12 +175,10 @@ void Fleet::start(const std::function<void()>& idle) {
     options_.meet();
   }
   launch(Role::kForwarder, idle);
-  await(
-      "the forwarders were not seated", [&] { return unready_node(false); }, idle);
+  await("the forwarders were not seated", [&] { return unready_node(false); }, idle);
   options_.meet();
   launch(Role::kAgent, idle);
-  await(
-      "the fabric did not get ready", [&] { return unready_node(true); }, idle);
+  await("the fabric did not get ready", [&] { return unready_node(true); }, idle);
   copy_old_disks();
 }
 

@@ -82,7 +82,7 @@ TEST(StoredMap, KeepsEverythingAndRefusesOrSurvivesAnyDamage) {
                                      {*IpAddress::parse("2001:db8::1"), 7099},
                                      Protocol::kUdp}),
             1);
-  for (size_t at = 0; at<bytes.size(); at += at> 150 && at + 300 < bytes.size() ? 97 : 1) {
+  for (size_t at = 0; at < bytes.size(); at += at > 150 && at + 300 < bytes.size() ? 97 : 1) {
     std::string damaged = bytes;
     damaged[at] ^= static_cast<char>(1 << at % 8);
     try {

@@ -294,9 +294,7 @@ TEST_P(Agreement, ASackForALostFinBringsTheLostWriteAtOnceAndItsAckSoonBringsThe
 
 TEST_P(Agreement, ASackForAPartOfALoneSegmentDoesNothing) {
   allow_tail_loss_probes();
-  expect(early_sack(
-             10ms, [](Dialogue& /*d*/) {}, 12, 21),
-         4, false);
+  expect(early_sack(10ms, [](Dialogue& /*d*/) {}, 12, 21), 4, false);
 }
 
 TEST_P(Agreement, WithAFullCongestionWindowTheProbeIsANewSegment) {

@@ -121,8 +121,8 @@ TEST_F(PanelsTest, HostsKeepTheirSharesWhereverTheAnchorsAre) {
       double at_anchor = 0;
       for (uint64_t hash = 0; hash < kPicks; ++hash) {
         const std::optional<SiteId> anchor = table()[hash % kShards].anchor;
-        const NodeId host = membership_.pick_host(
-            0, hash, [&](NodeId one) { return one != NodeId{down}; }, {}, anchor);
+        const NodeId host =
+            membership_.pick_host(0, hash, [&](NodeId one) { return one != NodeId{down}; }, {}, anchor);
         const uint32_t site = static_cast<uint32_t>(host) - 1;
         ++picks.at(site);
         at_anchor += site == anchor ? 1 : 0;

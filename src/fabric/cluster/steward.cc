@@ -69,9 +69,9 @@ bool Steward::succeeds_seated() const {
 bool Steward::awaits_siblings() const {
   const Seating& seating = *node_.peers.membership()->sites[node_.self.site].seating;
   return node_.now() - started_at_ < kSiblingsRegisterWithin &&
-         !std::ranges::all_of(seating.forwarders, [&](const ForwarderRecord& seated) {
-           return node_.peers.find(seated.node.id)->replaced;
-         });
+         !std::ranges::all_of(
+             seating.forwarders,
+             [&](const ForwarderRecord& seated) { return node_.peers.find(seated.node.id)->replaced; });
 }
 
 bool Steward::leads_site() const {

@@ -64,6 +64,11 @@ struct LentTables {
   std::array<OwnId, kMaxServices> ids;
 };
 
+inline void count_lent_ack(LentHold& hold) {
+  if (const uint8_t acks = load_once(hold.acks); acks < UINT8_MAX)
+    store_once(hold.acks, static_cast<uint8_t>(acks + 1));
+}
+
 template <Direction kDirection>
 bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet) {
   constexpr int kTries = 3;
@@ -87,9 +92,7 @@ bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet)
       return false;
     }
     if (!hold.move_numbers(before, after)) continue;
-    if (const uint8_t acks = load_once(hold.acks);
-        after.client_acked != before.client_acked && acks < UINT8_MAX)
-      store_once(hold.acks, static_cast<uint8_t>(acks + 1));
+    if (after.client_acked != before.client_acked) count_lent_ack(hold);
     return true;
   }
   return false;

@@ -108,8 +108,7 @@ bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
 
 Time FetchedRoutes::ask_agents() {
   if (next_sweep_.due(node_.now())) sweep_ = {};
-  const Time due = sweep_.run(
-      node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
+  const Time due = sweep_.run(node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
   if (due != Time::max() || !std::exchange(asks_again_, false)) return due;
   sweep_ = {};
   return node_.now();

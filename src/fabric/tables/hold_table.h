@@ -144,7 +144,8 @@ class HoldTable {
   std::span<ReplayMarks::Record> marks_;
   Hasher hasher_;
   HoldIndex index_;
-  std::unique_ptr<ShardId[]> shards_;  // By record. NOLINT(*-c-arrays): a vector would touch all its pages.
+  // NOLINTNEXTLINE(*-c-arrays): a vector would touch all its pages.
+  std::unique_ptr<ShardId[]> shards_;  // By record.
   std::vector<size_t> sizes_by_backend_;
   std::array<size_t, 2> unconfirmed_{};  // Of each protocol.
   size_t udp_size_ = 0;
