@@ -31,6 +31,10 @@ bool repeats_request(const Hold& hold, const Packet& packet, bool is_copy) {
   return is_copy || (hold.state != Hold::State::kNone && hold.isn - packet.seq <= packet.payload.size());
 }
 
+bool is_buried(const msg::Admit& admit, const Hold& hold, const Packet& packet, const Clocks& clocks) {
+  return hold.is_sealed() && packet.seq == hold.isn && admit.ballot <= seal_of(hold, clocks).ballot;
+}
+
 }  // namespace
 
 GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
@@ -59,9 +63,7 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
   const bool is_copy = !is_new && key.flow.is_tcp() && has_come_before(admit, *hold);
-  const bool is_buried = !is_new && hold->is_sealed() && packet.seq == hold->isn &&
-                         admit.ballot <= seal_of(*hold, node_.clocks).ballot;
-  if (is_buried || (!is_new && repeats_request(*hold, packet, is_copy))) {
+  if (!is_new && (is_buried(admit, *hold, packet, node_.clocks) || repeats_request(*hold, packet, is_copy))) {
     hold->on_lookup(to_seconds(node_.now()));
     return node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   }
