@@ -84,8 +84,8 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   note_admitted(*hold, admit, packet);
   if (!is_needless) delivery_.deliver(*hold, packet);
   node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
-  if (!key.flow.is_tcp()) announce_udp_flow(admit, *hold);
-  if (!is_new || !key.flow.is_tcp()) return homes_.announce(*hold);
+  if (!key.flow.is_tcp()) return announce_udp_flow(admit, *hold);
+  if (!is_new) return homes_.announce(*hold);
   homes_.announce_unless_answered(*hold);
 }
 
@@ -94,6 +94,7 @@ void GateAdmission::announce_udp_flow(const msg::Admit& admit, const Hold& hold)
   homes_.announce_resident(hold);
   if (hold.has_lost_server() && !hold.unconfirmed())
     node_.transport.send(admit.ingress, msg::Confirmed{hold.flow});
+  homes_.announce(hold);
 }
 
 bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet,
