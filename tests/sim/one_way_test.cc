@@ -85,7 +85,7 @@ TEST_P(OneWay, ADeafOrUnheardSitesClientsAreResetInTime) {
     EXPECT_EQ(stage.hanging(), 0);
     EXPECT_EQ(stage.newcomers_turned_away(), 0);
     (stage.*cut)(0, false);
-    stage.run_for(1s);
+    stage.run_for(3s + 1s);  // After so long a cut, it first copies its votes for 3 s.
     EXPECT_EQ(stage.fleet.forwarders.front().announcement(), Announcement::kPreferred);
   }
 }

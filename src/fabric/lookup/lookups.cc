@@ -7,6 +7,18 @@ namespace {
 
 constexpr size_t kQuietCasesPerTick = 256;
 
+// A process that keeps pausing may never end a new flow's case, so its later tries go to another site.
+NodeId stand_in_for(const Node& node, const Seats& seats, const Case& open_case, Time received) {
+  if (!open_case.attempt || received - open_case.attempt->since < kRefuseFlowAfter ||
+      node.clocks.since_pause() >= kSuspectAfter)
+    return NodeId::kNone;
+  const ShardId shard = open_case.key.shard;
+  for (const SiteId site : node.peers.sites_nearest_first()) {
+    if (site != node.self.site && seats.alive(shard, site)) return seats.holder(shard, site);
+  }
+  return NodeId::kNone;
+}
+
 }  // namespace
 
 Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& votes)
@@ -32,15 +44,9 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received, Datag
   }
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
-  // A process that keeps pausing may never end this case, so the client's next try goes to another site.
-  if (udp && open_case->attempt && received - open_case->attempt->since >= kRefuseFlowAfter &&
-      node_.clocks.since_pause() < kSuspectAfter) {
-    for (const SiteId site : node_.peers.sites_nearest_first()) {
-      if (site == node_.self.site || !seats_.alive(key.shard, site)) continue;
-      node_.counters.add(Counter::kPassedOverdue);
-      return node_.transport.send(seats_.holder(key.shard, site),
-                                  msg::Passed{on_fabrics_clock(node_, received), packet.bytes, name});
-    }
+  if (const NodeId other = stand_in_for(node_, seats_, *open_case, received); other != NodeId::kNone) {
+    node_.counters.add(Counter::kPassedOverdue);
+    return node_.transport.send(other, msg::Passed{on_fabrics_clock(node_, received), packet.bytes, name});
   }
   if (is_opening && evidence_in(packet) && !open_case->shook_hands_at) open_case->shook_hands_at = received;
   cases_.take(*open_case, packet, received, name);
