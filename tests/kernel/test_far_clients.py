@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from gap import FAMILIES, PLACES, PLAYERS_SITE, Arena, Match, topology
-from harness import ECHO_PORT, Lab, receive_exactly
+from harness import ECHO_PORT, Lab, receive_exactly, wait_until
 from running_clock import Stopwatch
 from stalls import STRICT
 
@@ -78,16 +78,21 @@ def test_two_lost_segments_are_in_time(
 
 
 def test_an_agent_that_dies_leaves_no_window_shut(tmp_path: Path) -> None:
-    """A client with a shut window would first wait for its timeout, of over 700 ms."""
+    """On a busy machine a handshake may be too slow for a guard, so only a strict run demands all."""
     with Lab(tmp_path, topology=FAR) as lab:
         matches = join_all(Arena(lab))
         lab.do("site_down", site=PLAYERS_SITE)
-        time.sleep(0.9)
+        clients = [match.client.connection for match in matches]
+        shut: set[socket.socket] = set()
+        ends = time.monotonic() + 2
+        while len(shut) < len(clients) and time.monotonic() < ends:
+            shut |= {client for client in clients if peers_window(client) == 0}
+            time.sleep(0.01)
+        print(f"{len(shut)} of {len(clients)} windows were shut")
+        assert not STRICT or len(shut) == len(clients)
         for site in (1, 2):
             lab.do("agent_restart", site=site, backend=0, restart_after_ms=0)
-        time.sleep(4)
-        windows = [peers_window(match.client.connection) for match in matches]
-        assert all(windows), windows
+        wait_until(lambda: all(peers_window(client) for client in clients), "open windows")
         for match in matches:
             match.client.connection.sendall(b"on")
             assert receive_exactly(match.server.connection, 2) == b"on"

@@ -1,0 +1,70 @@
+# One shut window, and a SACK from the client's new site
+
+## The problem
+
+With [a fair TCP](fair-tcp.md), 4 moved connections in 10,000 were late behind quick routers, and that alone kept every large run from holding.
+Traces showed two classes. In one, a write is lost and a later one draws the loss probe. In the other, two segments are lost, mostly a last write and its FIN.
+[The window that blinks](loss-probes.md) cured most of the first class, for connections under 10 s old, and none of the second.
+
+## What each change gains
+
+A drill has too few late connections to compare rules by. So `experiments/late_connections/many_moves.patch` plays the drill's TCP through a real gate in virtual time, and
+only the clients that a loss can hurt. Each figure is the late in a million lobby connections under 15 s old. It rests on 250,000 to 650,000 in the first two columns, and on 60,000 to 120,000 in the third.
+
+| Design | Routers of 100-200 ms | The same, writes at random times | 400-500 ms |
+|---|--:|--:|--:|
+| The window that blinks | 599 | 1,034 | 4,925 |
+| Shut once, as soon as the way is back | 174, of which 172 FINs | 851 | 1,670 |
+| Shut once, just before the earliest timeout | 117 | 541 | 1,554 |
+| That, and a SACK from the new site. Asked once a client has moved | 20 | 127 | |
+| **That, asked once the site has been silent for 30 ms** | **2** | **78** | **1,546** |
+
+Keeping a segment back until its SACK counts was measured by itself in an early form: 440 without, and 177 with. Connections that had timed 40 round trips fell from 722 to 0.
+A search among 7.7 million for those that lose two segments found 21 late. Of those, 8 were half open and are asked now. The other 13 went from Brazil to South-East Asia, wrote and closed within 30 ms, and
+were late by up to 56 ms. If the new site takes 20 ms to answer, the first column is 14.
+
+REAL
+
+## The second lost segment
+
+No probe passes a shut window, but neither does the second segment of a timeout. It follows a round trip later, and between the far sites that is 390 ms. We went through what Linux's sender heeds.
+
+| Idea | Why not |
+|---|---|
+| Open the window between the probe and the timeout | That lets a held write out, whose probe then puts the timeout off. Such clients are eight times as many. |
+| Open it by exactly the missing bytes | A window moves in steps of 128 or 1,024 bytes. |
+| The gate makes up the FIN | One missing number may be a byte. |
+| The ingress acknowledges the first segment | It could then lose bytes that were confirmed. |
+| The host sends the SACK | It needs the client's last number, and that takes a round trip too many. |
+| The ingress sends it, with a number that the question carries | A mistaken number would acknowledge bytes that never came. The home knows the ISN, which is always safe. |
+| Ask when the monitors suspect the site | **197 late, where not asking had 99.** The SACK then often follows the probe at once, counts for nothing, and spoils the server's own. |
+
+So the agent watches each site's silence for itself, with a threshold of 20 ms and twice the longest recent pause. A false alarm costs two small packets each way for each far, young client.
+An answer that shows nothing missing ends at the ingress, since the forwarders are the busiest nodes in the second after a loss. A stall of 45 ms blinds the watch for a few seconds, and the shut window is then on its own.
+
+## The errors
+
+An ICMP error can only undo a back-off, and behind a quick router there is none. Yet nearly every silent client got four to eight. Asking them all first would have cost a lookup each, so 64 are asked.
+If up to 3% of the clients are behind a far slower router, those now go without their nudge. Linux has no error that undoes a back-off and spares a socket with `IP_RECVERR`, so behind slow routers that socket still sees one.
+
+## Wrong guesses
+
+Each of these had passed the comparison above, which has only the lobby's traffic and a punctual monitor.
+
+| Found by | What was wrong | The fix |
+|---|---|---|
+| The twin, with matches behind routers of 400-500 ms | A client that writes 30 times a second has lost many segments, and a shut window resends one. The late rose from 2.3% to 14%. | The timer notes a busy client, which is spared: 2.2%. A first measure, by samples for each round, missed old clients and took in random writers. |
+| The twin: 11 late of 518,000 | Its suspicion comes up to 60 ms later. A write that came before it was not guarded, and the window was shut too late. | Such a write begins a guard, and a gap is dated a beat earlier. |
+| The twin's `fabric_delay_ms`, with a p99 of 4.6 s | The drill counted from a dropped answer to the client's next packet. | It counts from a packet that is meant for the server. |
+| Real sockets | After a timeout Linux sends held writes before a second lost segment (F-RTO). The emulator does not. | The server's first ACK leaves with the window still shut. |
+
+The emulator has learnt a SACK's range, an old ACK's SACK, and a SACK that is taken back. Two new cases compare those with Linux. The machine was busy, and the time from the ACK to the FIN was 119 to 164 ms in ten recordings of one of them,
+so the middle recording of five was kept for each family: 126 and 127, where the emulator takes up to 120. A third case, with two writes, varied from 102 to 171 ms and was left out.
+The emulator takes no sample from a timestamp either, which by calculation is worth 8 ms there. So it is a little kind to the clients that are nearest the deadline.
+
+## What is left
+
+- **A handshake of over 400 ms.** Its first loss probe comes after a second, and nothing hastens a lone segment. On sixteen sites with three copies, routers of 100-400 ms and about 450 moved, FIND5.
+  All that we read had waited about 200 ms for a far panel's votes.
+- **Routers of over 200 ms** outlast the questions, and from about 600 ms on the first timeout is itself lost.
+- **The code grew** by 270 lines. The shut window alone is smaller than the one that blinked, but the SACK and the canaries are new.
