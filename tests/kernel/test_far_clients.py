@@ -15,7 +15,7 @@ from stalls import STRICT
 SITE_RTT_MS = 260
 ACCESS_RTT_MS = 20
 WAY_S = (SITE_RTT_MS + ACCESS_RTT_MS) / 2000
-FAR = topology(150, ACCESS_RTT_MS + SITE_RTT_MS // 2, True, site_rtt_ms=SITE_RTT_MS)
+FAR = topology(280, ACCESS_RTT_MS + SITE_RTT_MS // 2, True, site_rtt_ms=SITE_RTT_MS)
 
 
 def counted(lab: Lab, kind: str, name: str, cause: str) -> int:
@@ -83,6 +83,8 @@ def test_an_agent_that_dies_leaves_no_window_shut(tmp_path: Path) -> None:
         matches = join_all(Arena(lab))
         lab.do("site_down", site=PLAYERS_SITE)
         clients = [match.client.connection for match in matches]
+        for client in clients:
+            client.sendall(b"lost")
         shut: set[socket.socket] = set()
         ends = time.monotonic() + 2
         while len(shut) < len(clients) and time.monotonic() < ends:
@@ -95,7 +97,7 @@ def test_an_agent_that_dies_leaves_no_window_shut(tmp_path: Path) -> None:
         wait_until(lambda: all(peers_window(client) for client in clients), "open windows")
         for match in matches:
             match.client.connection.sendall(b"on")
-            assert receive_exactly(match.server.connection, 2) == b"on"
+            assert receive_exactly(match.server.connection, 6) == b"loston"
 
 
 def peers_window(connection: socket.socket) -> int:
