@@ -151,9 +151,13 @@ Time ShutWindows::sack_counts_from(const Guard& guard) const {
       std::min<Duration>(timer.votes, timer.samples == 0 ? kOutageAllowed : kDelayedAck);
   const Time first_lost = guard.began - kTimerError + 2 * kGuardsTick;  // A shutting waits for its tick.
   const Time shut_at = guard.step == Guard::Step::kShut ? guard.shut_at : node_.now();
-  if (guard.kept.empty() && first_lost + timeout < shut_at + way) return shut_at + least_trip;
+  // A client's first packets come by a forwarder of our own site, which hides how far away it is.
+  const bool is_hidden = guard.hold->via_site() == node_.self.site;
+  const Time shut_by = shut_at + (is_hidden ? longest_way(node_, timer, guard.site) : way);
+  if (guard.kept.empty() && first_lost + timeout < shut_by) return shut_at + least_trip;
   const Time sent = node_.now() - way;
-  return sent >= first_lost + std::min(2 * smoothed, timeout) ? sent + least_trip - way : node_.now();
+  if (sent < first_lost + std::min(2 * smoothed, timeout)) return node_.now();
+  return std::min(sent - way, shut_at) + least_trip;
 }
 
 // A window that is open for an instant lets a write out, so the server's own packets are changed.
