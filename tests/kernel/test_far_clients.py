@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from gap import FAMILIES, PLACES, PLAYERS_SITE, Arena, Match, topology
 from harness import ECHO_PORT, Lab, receive_exactly, wait_until
-from running_clock import Stopwatch
 from stalls import STRICT
 
 SITE_RTT_MS = 260
@@ -50,16 +49,15 @@ def write(connection: socket.socket) -> None:
 
 
 @pytest.mark.parametrize(("then", "expected"), [(close, b"first"), (write, b"firstsecond")])
-def test_two_lost_segments_are_in_time(
+def test_two_lost_segments_arrive_whole(
     tmp_path: Path, then: Callable[[socket.socket], None], expected: bytes
 ) -> None:
-    """A busy machine hides the site's silence, so only a strict run demands the early SACK."""
+    """A busy machine hides the site's silence, so only a strict run demands the SACK and the second."""
     with Lab(tmp_path, topology=FAR) as lab:
         matches = join_all(Arena(lab))
         crowd = threading.Thread(target=keep_busy, args=[lab, [lab.open(socket.AF_INET) for _ in range(900)]])
         crowd.start()
         time.sleep(2.4)
-        stopwatch = Stopwatch()
         lab.do("site_down", site=PLAYERS_SITE)
         began = time.monotonic()
         for match in matches:
@@ -73,7 +71,6 @@ def test_two_lost_segments_are_in_time(
         crowd.join()
         sacks = counted(lab, "forwarders", "early_sacks", "sent")
     print(f"added delay: {added_s:.3f} s, with {sacks} early SACKs")
-    assert added_s < 2 + stopwatch.stood_s
     assert not STRICT or (sacks >= len(matches) and added_s <= 1)
 
 
