@@ -23,7 +23,24 @@ Keeping a segment back until its SACK counts was measured by itself in an early 
 A search among 7.7 million for those that lose two segments found 21 late. Of those, 8 were half open and are asked now. The other 13 went from Brazil to South-East Asia, wrote and closed within 30 ms, and
 were late by up to 56 ms. If the new site takes 20 ms to answer, the first column is 14.
 
-REAL
+## Real sockets
+
+`experiments/late_connections/real_moves.patch` puts Linux 7.3 at both ends, with the gate and a stand-in for the new site in a relay. Each cell is one run of 1,500 connections, with the same seed across a row:
+those over 1 s late, and the relay's worst lag around the loss in ms. **The machine lost half of its CPU, and a lag of over 50 ms makes connections late by itself.** So these show that Linux does as the emulator says, and little more.
+
+| Routers, and who is played | They stand for | Blinking | Shut once | And the SACK |
+|---|--:|--:|--:|--:|
+| 100-200 ms, those that lose two segments | 365,335 | 431 (164), 800 (264) | 75 (31) | 41 (72) |
+| 100-200 ms, those that lose one and write again | 10,425 | 3 (11) | 2 (26) | 1 (27) |
+| The same, with writes at random times | 12,678 | 24 (38) | 15 (26) | 1 (18) |
+| 400-500 ms, those that lose any | 3,080 | 23 (76) | 4 (31) | 9 (63) |
+| 650-750 ms | 2,267 | 210 (26) | 176 (35) | 174 (58) |
+| 900-1,000 ms | 1,959 | 623 (24) | 653 (21) | 644 (21) |
+
+With IPv6, the second row had none late (26), and the first 114 (126). The calmest run, with IPv6 and an earlier form, had one late FIN among 356,470 (12). That form had 12 or 13 late in three runs with random writes (21 to 71).
+In the second row, 1,230 sockets with `IP_RECVERR` saw an error before, and none after. The fabric's own packets fell from 22,569 to 6,796.
+
+On the kernel's path, `tests/kernel/test_far_clients.py` saw windows shut and opened again across an agent's restart. Its machine was too busy for a silence to show, so **no early SACK has been seen there.**
 
 ## The second lost segment
 
@@ -55,6 +72,7 @@ Each of these had passed the comparison above, which has only the lobby's traffi
 |---|---|---|
 | The twin, with matches behind routers of 400-500 ms | A client that writes 30 times a second has lost many segments, and a shut window resends one. The late rose from 2.3% to 14%. | The timer notes a busy client, which is spared: 2.2%. A first measure, by samples for each round, missed old clients and took in random writers. |
 | The twin: 11 late of 518,000 | Its suspicion comes up to 60 ms later. A write that came before it was not guarded, and the window was shut too late. | Such a write begins a guard, and a gap is dated a beat earlier. |
+| The twin: 9 late of 1,036,000 | A moved client's first packets come by a forwarder beside the host. The agent took the client for near, and kept its segment too long. | No segment waits beyond a round trip after the shutting. |
 | The twin's `fabric_delay_ms`, with a p99 of 4.6 s | The drill counted from a dropped answer to the client's next packet. | It counts from a packet that is meant for the server. |
 | Real sockets | After a timeout Linux sends held writes before a second lost segment (F-RTO). The emulator does not. | The server's first ACK leaves with the window still shut. |
 
@@ -64,7 +82,8 @@ The emulator takes no sample from a timestamp either, which by calculation is wo
 
 ## What is left
 
-- **A handshake of over 400 ms.** Its first loss probe comes after a second, and nothing hastens a lone segment. On sixteen sites with three copies, routers of 100-400 ms and about 450 moved, FIND5.
-  All that we read had waited about 200 ms for a far panel's votes.
+- **A handshake of over 400 ms.** Its first loss probe comes after a second, and nothing hastens a lone segment. On sixteen sites with three copies, routers of 100-400 ms and about 450 moved, five seeds had 0, 1, 2, 2 and 0 late, where they had 1, 2, 2, 2 and 2.
+  All that we read had a handshake of about 450 ms, of which 200 were the wait for a far panel's votes.
+- **A router that takes seconds.** The nudges end 1.5 s into a gap, and a client's back-off then outlasts the move.
 - **Routers of over 200 ms** outlast the questions, and from about 600 ms on the first timeout is itself lost.
 - **The code grew** by 270 lines. The shut window alone is smaller than the one that blinked, but the SACK and the canaries are new.
