@@ -70,6 +70,7 @@ Entries from before 0.5.0 use these names:
 - [A moved packet is checked next to its host](moved-packets.md) (0.3.0)
 - [Late connections: the timer moves into the hold](late-connections.md) (0.5.0)
 - [Why young connections are late on long links](loss-probes.md) (0.3.0)
+- [One shut window, and a SACK from the client's new site](one-shut-window.md) (0.6.0)
 - [When to nudge](nudge.md) (0.1.0)
 - [The nudge on long links](nudge-on-long-links.md) (0.1.0)
 - [What a slow handshake costs later](slow-handshakes.md) (0.3.0)
