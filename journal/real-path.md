@@ -1,3 +1,45 @@
 # The real path, at one host's share
 
-`bench/run kernel_share` gives one host its share of Kestrel, with real sockets, beside a plain router and DNAT.
+## The problem
+
+Drills measure the path through user space. Users run the kernel's, and its benchmarks had only echoes on a few connections, or UDP flows that had been opened slowly.
+`bench/run kernel_share` gives one host its share of Kestrel, with a socket at each end of each connection: 125,000 players, 6,100 new ones a second, and 125,000 messages a second. Five forwarders have 25,000 each, as Kestrel's do.
+A second load has as many messages, all of 3,000 UDP matches at 30 to 60 a second. One site is then lost. The same players also go through five plain routers, and through five machines with DNAT and masquerade.
+
+## The roofline
+
+The players and the server are the same in all three, so a plain router is the floor. Above it, a lent packet needs only the two programs, and the processes need only see openings and closes.
+A connection has about seven packets that pass the agent, and each of the three from the server crosses the TUN device twice. At about 5 µs a crossing, with the receiver's stack, that is 50 µs, or 0.3 of a core for one host. This is computed.
+
+## Measured
+
+One run each, on an EPYC virtual machine of 32 cores. The ends' cores include the kernel's work on the way, which virtual links do in the sender's thread.
+
+| Load, way | Round trip in the calm, ms: median; p99 | Ends' cores | In the loss: connections broken; datagrams lost |
+|---|--:|--:|--:|
+| Mix, router | 0.61; 7.5 (its host took much of the CPU) | 10.9 | 0; 2,003 |
+| Mix, DNAT | 0.15; 1.1 | 12.0 | 44,089; 2,107 |
+| Matches, router | 0.12; 0.47 | 8.8 | 0; 4,127 |
+| Matches, DNAT | 0.13; 0.72 | 9.8 | 0; 4,077 |
+
+The router keeps its connections only because there is one host. DNAT loses more than a fifth, since the router hashes all flows anew.
+
+**The fabric has no valid figure yet,** so its worst gap is not known.
+
+**A void run.** The first run of the fabric had a median of 811 ms and lost 40% of the matches' datagrams, and we took it for an overload that feeds itself. It was the benchmark's fault.
+Its rule that leads tunnels round the lab's relay turned their absent UDP checksum into a wrong one, so no empty tunnel was heard, and the forwarders' kernels carried nothing. `kernel_loss` had the same rule. The benchmark now prints each node's share of packets in the kernel.
+The run does show what a network that drops tunnels costs: an agent that must take every client's packet is full at about 75,000 a second.
+
+## The cliffs
+
+| Cliff | What was done | Shown by |
+|---|---|---|
+| A fresh connection's first messages passed the agent | It is lent at the end of its handshake. Until the server has sent something, the kernel passes only the first segment, which a server with SYN cookies accepts. | `OnlyTheFirstSegmentPassesUntilTheServerHasShownASocket` |
+| An agent's own start | [Narrowed](restart-without-a-pause.md). | |
+| Notes for only 131,072 flows | The agent adds a map of four times the room when its table reaches three quarters, twice at most. The older maps stay, so nothing is copied. The largest program verifies in 23,050 instructions, from 20,256. Linux 6.1 was not tried. | `AFlowsNoteIsFoundAndErasedWhileTheNotesGrow` |
+| Replies to an exit had one 5-tuple | They have four. Sixteen would need as many empty tunnels at each beat, which the exit's process reads. A path that loses only long packets goes unnoticed on the three new ports. | `test_replies_leave_from_several_ports…` |
+| Datagrams over 1,308 bytes left the kernel | Tunnels have their own limit, which leaves 1,400. | `test_datagrams_stay_in_the_kernel…` |
+| A restart listed all tracked NAT flows | Only a table of format 1 does that now. | Not timed |
+| A new listener made the agent list the port's sockets | It asks only for the unconnected ones. Linux still walks them all, in the packet thread. | Not timed |
+| tcx makes a device slow to delete | Kept, and stated in the manual. Ten devices took 0.6 s in 0.5.1. A tc filter would take the place of the qdisc that a container's bandwidth limit needs. | |
+| Each `block add` reads the whole list | `--file` reads it once for 60 blocks. | `test_a_file_of_blocks_is_added_whole_or_not_at_all` |
