@@ -80,8 +80,15 @@ The emulator has learnt a SACK's range, an old ACK's SACK, and a SACK that is ta
 so the middle recording of five was kept for each family: 126 and 127, where the emulator takes up to 120. A third case, with two writes, varied from 102 to 171 ms and was left out.
 The emulator takes no sample from a timestamp either, which by calculation is worth 8 ms there. So it is a little kind to the clients that are nearest the deadline.
 
+## The whole fabric
+
+The twin of `experiments/young_moves.toml` has [the manual's figures](../docs/reference/performance.md#late-connections). Late in 10,000 moved, for routers of 200, 500, 750 and 1,000 ms,
+they went from 4.1, 22, 406 and 1,562 to 0.02, 6.4, 365 and 1,563. The eight seeds of the first are the ones that showed the wrong guesses above, so they are not fresh.
+They ran on this change alone, without the other work of the release. The price is in the ordinary delay: its median is 51 ms and its p99 is 741, where an earlier trial had measured 35 and 688 for the window that blinks.
+
 ## What is left
 
+- **Two of that million.** One FIN took 1,006 ms between the farthest sites. One byte took 1,189 ms, of a client that moved to its host's own site. That one came with the last fix above, and was not traced.
 - **A handshake of over 400 ms.** Its first loss probe comes after a second, and nothing hastens a lone segment. On sixteen sites with three copies, routers of 100-400 ms and about 450 moved, five seeds had 0, 1, 2, 2 and 0 late, where they had 1, 2, 2, 2 and 2.
   All that we read had a handshake of about 450 ms, of which 200 were the wait for a far panel's votes.
 - **A router that takes seconds.** The nudges end 1.5 s into a gap, and a client's back-off then outlasts the move.
