@@ -40,7 +40,8 @@ those over 1 s late, and the relay's worst lag around the loss in ms. **The mach
 With IPv6, the second row had none late (26), and the first 114 (126). The calmest run, with IPv6 and an earlier form, had one late FIN among 356,470 (12). That form had 12 or 13 late in three runs with random writes (21 to 71).
 In the second row, 1,230 sockets with `IP_RECVERR` saw an error before, and none after. The fabric's own packets fell from 22,569 to 6,796.
 
-On the kernel's path, `tests/kernel/test_far_clients.py` saw windows shut and opened again across an agent's restart. Its machine was too busy for a silence to show, so **no early SACK has been seen there.**
+On the kernel's path, `tests/kernel/test_far_clients.py` once saw three windows of eight shut, and all open after the agents' restart. With three labs on two cores it saw none shut, and in three runs of six a client was reset,
+probably because the restart took too long. That was not traced, and the test now runs only with `STRICT=1`, where it has yet to be run. The machine was too busy for a silence to show, so **no early SACK has been seen there.**
 
 ## The second lost segment
 

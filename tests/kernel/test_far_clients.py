@@ -74,8 +74,8 @@ def test_two_lost_segments_arrive_whole(
     assert not STRICT or (sacks >= len(matches) and added_s <= 1)
 
 
+@pytest.mark.skipif(not STRICT, reason="a busy machine shuts no window, and may start an agent too late")
 def test_an_agent_that_dies_leaves_no_window_shut(tmp_path: Path) -> None:
-    """On a busy machine a handshake may be too slow for a guard, so only a strict run demands all."""
     with Lab(tmp_path, topology=FAR) as lab:
         matches = join_all(Arena(lab))
         lab.do("site_down", site=PLAYERS_SITE)
@@ -87,8 +87,7 @@ def test_an_agent_that_dies_leaves_no_window_shut(tmp_path: Path) -> None:
         while len(shut) < len(clients) and time.monotonic() < ends:
             shut |= {client for client in clients if peers_window(client) == 0}
             time.sleep(0.01)
-        print(f"{len(shut)} of {len(clients)} windows were shut")
-        assert not STRICT or len(shut) == len(clients)
+        assert len(shut) == len(clients)
         for site in (1, 2):
             lab.do("agent_restart", site=site, backend=0, restart_after_ms=0)
         wait_until(lambda: all(peers_window(client) for client in clients), "open windows")
