@@ -29,6 +29,9 @@ Jumbo runs save a forwarder 2 to 5%, and an agent 7 to 11%. The delays are the s
 Of a thin forwarder's 14 MB of private memory, 6 MB were [huge pages](huge-pages.md): one long array drew a page, and a stock of two more. A node now takes none until it has asked for 4 MB within 20 s.
 The record of each seat's last holder took 1 MB for 16 sites, and would have taken 2 MB for 32. It is now kept only for the sites that exist.
 
+**The total has not fallen.** With room for 32 sites and the other changes of 0.6.0, one of 120 thin forwarders had 15 MB, three seconds into its load. We have not measured these two changes alone, nor traced the rest.
+One suspect is the heap that a start leaves behind, since each shard's transfer has room for two sources in each of 32 sites.
+
 A forwarder also looked for itself among its siblings twice in each pass, which was 2.4% of a thin one's time with 200 siblings. It now does so once for each membership.
 
 ## Not done

@@ -62,6 +62,21 @@ Datagrams between siblings in a pass are computed, for messages that go to rando
 **The hop is not free.** Here 8% of the CPU costs an opening and a moved packet 4 ms, though the forwarders had time to spare. That build counted all of its siblings toward the 16, and a pass had messages for about 22.
 So only those outside a forwarder's row and column now count, since the others save nothing.
 
+`fifty.toml` is nearer to the whole load on 300: four sites of 50, each forwarder with three quarters of that load, and a site's loss. It ran once in the same way, with the final rule. No answer was wrong.
+
+| | Directly | By the grid |
+|---|--:|--:|
+| Forwarders' CPU seconds in 3.7 s | 254 | 217 |
+| The busiest node, cores | 0.53 | 0.44 |
+| `fabric_delay_ms`: median; p99 | 20.0; 37.1 | 23.7; 41.7 |
+| Handshake, ms: median; p99 | 219; 864 | 225; 762 |
+| Late; refused | 361; 37,830 | 283; 37,509 |
+
+We did not compare the grid with a rest that adds as much delay, which would also slow every other packet. No site of over 50 has run with the grid in use.
+
+The grid stays off at the load of 1,200 forwarders at a tenth. On a quiet machine, `one-of-1200.toml` then took 0.079 of a core for each forwarder, which would be 95 cores for 1,200. With thin traffic it took 0.039,
+or 57 cores with the agents. Neither run had an older build beside it, so they show the distance from the aims, and no gain.
+
 ## A relay that fails
 
 A lost `Open` costs its client half a second, and a lost datagram of a game is gone. So the sender keeps each parcel until the relay's receipt, and otherwise sends it again directly. Parcels are numbered on the
