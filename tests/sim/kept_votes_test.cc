@@ -45,11 +45,22 @@ TEST_P(ASlowHandover, CarriesWhatOpensAndEndsBetweenItsSlices) {
     stage.players.close_all();
   }
   stage.players.connect_newcomers(100, std::nullopt);
-  stage.run_for(30s);
-  size_t holds = 0;
-  for (const Host& host : stage.fleet.hosts) holds += host.agent()->status().holds;
-  ASSERT_GT(holds, 0);
-  for (const ForwarderProcess& process : stage.fleet.forwarders) EXPECT_EQ(votes_at(process), holds);
+  const auto holds = [&] {
+    size_t count = 0;
+    for (const Host& host : stage.fleet.hosts) count += host.agent()->status().holds;
+    return count;
+  };
+  stage.run_for(26s);
+  const size_t lately = holds();  // A tombstone outlasts its hold, and then waits for a sweep.
+  stage.run_for(4s);
+  const auto open = std::ranges::count_if(stage.world.history.connections(),
+                                          [](const Connection& one) { return !one.ended; });
+  ASSERT_GT(open, 0);
+  for (const ForwarderProcess& process : stage.fleet.forwarders) {
+    EXPECT_EQ(process.forwarder()->status().active_votes, open);
+    EXPECT_GE(votes_at(process), holds());
+    EXPECT_LE(votes_at(process), lately);
+  }
   EXPECT_EQ(stage.reset(), 0);
 }
 

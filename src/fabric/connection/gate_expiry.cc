@@ -15,6 +15,11 @@ constexpr Seconds kQuietAfterLeast{2};
 constexpr Seconds kQuietAfterMost{20};
 constexpr Seconds kHandshakeTakes{4};  // A server has sent its SYN-ACK three times by then.
 
+// A packet, a lookup or a rebuild has come since its seal, and may have left a route or a vote behind.
+bool is_stirred(const Hold& hold) {
+  return hold.is_sealed() && hold.heard_at + kAfterLastPacket > hold.keep_until;
+}
+
 }  // namespace
 
 GateExpiry::GateExpiry(const GateParts& parts, HostView& view)
@@ -81,9 +86,8 @@ void GateExpiry::visit_due() {
   }
   for (Hold* hold : ended_) {
     if (hold->id == HoldId::kNone) continue;
-    const bool has_routes = hold->is_sealed() && hold->heard_at + kAfterLastPacket > hold->keep_until;
-    has_routes || hold->is_at_closed_port() || node_.rules.blocks(hold->flow) ? let_go_early(*hold)
-                                                                              : let_go(*hold);
+    const bool is_early = is_stirred(*hold) || hold->is_at_closed_port() || node_.rules.blocks(hold->flow);
+    is_early ? let_go_early(*hold) : let_go(*hold);
   }
   due_.clear();
   ended_.clear();
@@ -225,7 +229,7 @@ void GateExpiry::erase(const Key& key, Hold& hold) {
 
 void GateExpiry::let_go(Hold& hold) {
   const Key key = node_.hasher.key(hold.flow);
-  const bool has_votes = !hold.is_sealed();
+  const bool has_votes = !hold.is_sealed() || is_stirred(hold);
   erase(key, hold);
   if (has_votes) homes_.release(key);
 }

@@ -83,9 +83,13 @@ bool GateListing::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
   const Ballot above_every_release = std::max(floor(), yields_.highest()) + 1ms;
   const Seconds now = to_seconds(node_.now());
   table_.scan(copy.shard, [&](Hold& hold) {
-    if (const msg::Seal seal = seal_of(hold, node_.clocks); seal.lasts_s != 0 && !hint)
-      return entries.push_back(
-          Print::of(node_.hasher.key(hold.flow)).listed(node_.self.id, hold.isn, seal.lasts_s));
+    if (hold.is_sealed()) {              // It ends too soon to give a route.
+      hold.on_lookup(now + Seconds{1});  // The home may also get a whole vote for it, which needs a release.
+      const uint8_t lasts_s = seal_of(hold, node_.clocks).lasts_s;
+      if (!hint)
+        entries.push_back(Print::of(node_.hasher.key(hold.flow)).listed(node_.self.id, hold.isn, lasts_s));
+      return;
+    }
     // A startup forwarder tunnels by these routes. It asks again and again, and must keep no ended hold
     // alive.
     const bool gives_route = !hint || !hold.ended(now + kAfterLastPacket + Seconds{1});

@@ -152,8 +152,10 @@ NodeId Rounds::choose_host(const Key& key, const msg::Open& request, NodeId ingr
   const bool avoids_overdue =
       node_.settings.takes(Shortcut::kOverdueSites) && key.flow.is_tcp() && !address_key(node_, key.flow);
   return ff::choose_host(node_, key, ingress, known, [&](NodeId host) {
-    return peers.may_be_retired(host) ||
-           (avoids_overdue && overdue_sites_.missing(peers.find(host)->info.site));
+    const SiteId site = peers.find(host)->info.site;
+    // Until its first view, a forwarder knows of a dark site only that it has not heard it.
+    const bool is_unheard = !peers.has_view() && site != node_.self.site && !peers.hears_site(site);
+    return peers.may_be_retired(host) || (avoids_overdue && (is_unheard || overdue_sites_.missing(site)));
   });
 }
 

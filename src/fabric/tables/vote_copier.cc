@@ -45,7 +45,8 @@ void VoteCopier::load_slice(Archive& archive) {
   archive(changed, carried, tombstones);
   for (const auto& [shard, one] : tombstones) {
     Archive::require(shard < hasher_.shards());
-    votes_.bury(key_of(hasher_, shard, one), one.route.host, one.isn, one.lasts_s);
+    one.lasts_s == 0 ? votes_.clear(shard)
+                     : votes_.bury(key_of(hasher_, shard, one), one.route.host, one.isn, one.lasts_s);
   }
   for (const Flow& flow : changed) votes_.clear(hasher_.key(flow));
   for (const CarriedVote& one : carried) {

@@ -67,6 +67,7 @@ size_t Votes::sweep_tombstones(ShardId shard) {
   const size_t before = stones.size();
   if (before > 0) stones.erase_ended(now());
   buried_ -= before - stones.size();
+  if (observer_ && stones.size() < before) observer_({.shard = shard}, {}, VoteEvent::kEnding);
   return before;
 }
 
@@ -294,8 +295,9 @@ void Votes::clear(const Key& key) {
 }
 
 void Votes::clear(ShardId shard) {
-  if (changes_) table_.scan(shard, [&](const auto& flow, const Vote&) { note_change(flow.unpack()); });
+  if (changes_) burials_.emplace_back(shard, msg::Listed{});  // Which tells a successor to do the same.
   table_.clear(shard);
+  buried_ -= std::exchange(by_shard_[shard].tombstones, {}).size();
 }
 
 msg::Listed Votes::listed(const Flow& flow, const Vote& vote) const {
