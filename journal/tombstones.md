@@ -34,7 +34,7 @@ The promise, the *seal*, is a release that takes effect later. So it needs a flo
 the 29% of Kestrel's lobby connections that are shorter. A floor at the close for every SYN would reject a client that reconnects at once. So the seal covers one ISN, up to a ballot that the gate can work out again from the hold's end.
 The table's format is as it was.
 
-With no release and no audit, a tombstone needs no tuple. It has 48 bits of hash, its host, a byte of ISN for a stopped host's sake, and a byte of time. At the whole of Kestrel a shard has 7,600, so about one round in 4·10^10 meets another
+With no release and no audit, a tombstone needs no tuple. It has 48 bits of hash, its host, the ISN for a stopped host's sake, and a byte of time. At the whole of Kestrel a shard has 7,600, so about one round in 4·10^10 meets another
 tuple's, and follows it to its host.
 
 A tombstone that always blocked overrides would have been simpler. But homes' tombstones end up to a second apart, and a round in that second would split three to three and be refused. One that never blocks them is unsafe
@@ -74,6 +74,12 @@ No run had a wrong answer. Both builds had late connections in the loss, from 10
 The first build was a fifth **slower** than before. It wrote a tombstone to the ledger by building a tuple and a vote for the common writer, at about 40 ns a record, most likely because wide loads waited for narrow stores. Five direct stores cured that.
 
 We had hoped for 9 µs and 1,000 bytes. Dropping 17 of 43 messages gave a tenth, because they were the cheap ones, and a tombstone costs more cache lines than a release did. The profile is flat, and its largest part is still the wait for those lines.
+
+The figures above are of tombstones with one byte of their ISN. After a host's reboot, those refused one in 256 of the SYNs that reused its closed tuples, which a drill's twin found. The whole ISN adds 3 bytes in the table and 4 in the
+ledger, so by count about 50 to a connection. That was not measured again.
+
+Three leaks showed only in the scripted tests. A home that rebuilt could get a whole vote for a sealed hold, from a deposit or a hint, and no release would follow, so a hold that has been listed is released after all.
+The ledger kept tombstones that had ended, and a home that lost its seat kept them too.
 
 ## What is left
 

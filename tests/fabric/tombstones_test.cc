@@ -59,7 +59,7 @@ TEST_F(BuriedVote, OfAStoppedHostBlocksOnlyItsOwnSyn) {
   bury();
   stopped = kFirst;
   EXPECT_FALSE(grants(kSecond, 1));
-  EXPECT_TRUE(grants(kSecond, 2));
+  for (int bit = 0; bit < 32; ++bit) EXPECT_TRUE(grants(kSecond, 1U ^ (1U << bit))) << bit;
 }
 
 TEST_F(BuriedVote, YieldsToAnOverrideOnlyOnceEveryOlderRoundIsOver) {

@@ -30,7 +30,7 @@ class Ledger {
       ++records_;
     }
     void add(const Flow& flow, const Vote& vote, VoteEvent event = VoteEvent::kChanged);
-    void add(Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+    void add(Print print, NodeId host, uint32_t isn, uint8_t lasts_s) {
       if (at_ >= limit_ && !go_on()) [[unlikely]]
         return;
       at_ = std::get<LedgerRecords<4>>(runs_).write(at_, print, host, isn, lasts_s);

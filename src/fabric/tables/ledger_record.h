@@ -34,9 +34,11 @@ class LedgerRecords {
     own.hold = vote.hold;
     own.isn = vote.isn;
     own.server_isn = vote.server_isn;
-    if (event == VoteEvent::kBuried)
-      own.service_port = static_cast<uint16_t>(vote.server_isn << 8 | vote.isn);
-    at += event == VoteEvent::kBuried ? offsetof(Own, ballot) : own_bytes(has_server_isn);
+    if (event == VoteEvent::kBuried) {
+      own.service_port = static_cast<uint16_t>(vote.server_isn);
+      own.ballot = vote.isn;
+    }
+    at += event == VoteEvent::kBuried ? offsetof(Own, hold) : own_bytes(has_server_isn);
     if (!differs) return at;
     high_ = high;
     service_ = flow.service;
@@ -44,8 +46,8 @@ class LedgerRecords {
     return at + sizeof(Shared);
   }
 
-  // The same for a tombstone. One that follows another needs only five stores.
-  uint8_t* write(uint8_t* at, Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+  // The same for a tombstone. One that follows another needs only six stores.
+  uint8_t* write(uint8_t* at, Print print, NodeId host, uint32_t isn, uint8_t lasts_s) {
     const auto number = static_cast<uint32_t>(host);
     if (high_ != (number >> 16 | uint64_t{static_cast<uint8_t>(VoteEvent::kBuried)} << 32)) [[unlikely]]
       return write(at, print.stand_in(), {.host = host, .isn = isn, .server_isn = lasts_s},
@@ -54,26 +56,19 @@ class LedgerRecords {
     own.flags = kTombstone;
     boost::endian::store_big_u32(own.client.data(), print.position);
     own.client_port = boost::endian::native_to_little(print.check);
-    own.service_port = static_cast<uint16_t>(lasts_s << 8 | isn);
+    own.service_port = lasts_s;
+    own.ballot = isn;
     own.host = static_cast<uint16_t>(number);
-    return at + offsetof(Own, ballot);
+    return at + offsetof(Own, hold);
   }
 
   // Calls `visit(packed_flow, vote, event)`, and returns the place after the record.
   const uint8_t* read(const uint8_t* at, auto&& visit) {
     Own own = *reinterpret_cast<const Own*>(at);
     const auto has = [&](uint8_t flag) { return (own.flags & flag) != 0; };
-    at += has(kTombstone) ? offsetof(Own, ballot) : own_bytes(has(kHasServerIsn));
+    at += has(kTombstone) ? offsetof(Own, hold) : own_bytes(has(kHasServerIsn));
     if (has(kTombstone))
-      own = {own.flags,
-             own.client,
-             own.client_port,
-             0,
-             own.host,
-             0,
-             {},
-             own.service_port % 256U,
-             own.service_port / 256U};
+      own = {own.flags, own.client, own.client_port, 0, own.host, 0, {}, own.ballot, own.service_port};
     if (has(kHasShared)) {
       const Shared shared = *reinterpret_cast<const Shared*>(at);
       service_ = shared.service;
@@ -102,7 +97,8 @@ class LedgerRecords {
   static constexpr uint8_t kHasIsn = 16;
   static constexpr uint8_t kHasServerIsn = 32;
   static constexpr uint8_t kFinished = 64;
-  static constexpr uint8_t kTombstone = 128;  // It ends before `ballot`. `service_port` has its two bytes.
+  // Its record ends with `ballot`, which has its ISN. `service_port` has its seconds.
+  static constexpr uint8_t kTombstone = 128;
 
   struct [[gnu::packed]] Own {
     uint8_t flags;

@@ -25,7 +25,7 @@ struct [[gnu::packed]] Print {
     return flow;
   }
   msg::Listed listed(NodeId host, uint32_t isn, uint8_t lasts_s) const {
-    return {.flow = stand_in().unpack(), .route = {host}, .isn = isn % 256, .lasts_s = lasts_s};
+    return {.flow = stand_in().unpack(), .route = {host}, .isn = isn, .lasts_s = lasts_s};
   }
 };
 
@@ -47,14 +47,14 @@ class Tombstones {
 
   void add(Print print, NodeId host, uint32_t isn, uint8_t lasts_s, Time now) {
     const uint8_t left = std::min<uint8_t>(lasts_s, kLongestS - 1) + 1;  // This second has begun.
-    const Stone fresh{host, static_cast<uint8_t>(isn), static_cast<uint8_t>(second(now) + left)};
+    const Stone fresh{host, isn, static_cast<uint8_t>(second(now) + left)};
     auto* known = table_.find(print, print.position,
                               [&](const Stone& one) { return one.host == host && one.isn == fresh.isn; });
     if (known == nullptr) table_.add(print, print.position, fresh, 0);
     if (known != nullptr && known->value.left(second(now)) < left) known->value = fresh;
   }
 
-  // These two call `visit(print, host, isn, lasts_s)`. They know only the lowest byte of the ISN.
+  // These two call `visit(print, host, isn, lasts_s)`.
   void each(Print print, Time now, auto&& visit) const {
     table_.find(print, print.position, [&](const Stone& stone) {
       if (const uint8_t left = stone.left(second(now))) visit(print, stone.host, stone.isn, left);
@@ -77,7 +77,7 @@ class Tombstones {
  private:
   struct [[gnu::packed]] Stone {
     NodeId host;
-    uint8_t isn;
+    uint32_t isn;
     uint8_t ends_at;
 
     uint8_t left(uint8_t now) const {
@@ -85,7 +85,7 @@ class Tombstones {
       return seconds <= kLongestS ? seconds : 0;
     }
   };
-  static_assert(sizeof(Print) + sizeof(Stone) == 12 && kLinger + kMargin + 2s < 1s * kLongestS);
+  static_assert(sizeof(Print) + sizeof(Stone) == 15 && kLinger + kMargin + 2s < 1s * kLongestS);
 
   static uint8_t second(Time time) { return static_cast<uint8_t>(time.time_since_epoch() / 1s); }
 

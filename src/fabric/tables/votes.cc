@@ -15,6 +15,12 @@ bool is_same_syn(const Vote& vote, uint32_t hosts_isn) { return hosts_isn - vote
 // A UDP round may have a mark there.
 uint32_t isn_of(const msg::Propose& propose) { return propose.flow.is_tcp() ? propose.isn : 0; }
 
+// A round that the witnesses granted before the buried connection opened is over within the margin.
+bool tombstone_blocks(const msg::Propose& propose, NodeId host, uint32_t isn, uint8_t lasts_s, bool stopped) {
+  if (host == propose.host || (propose.overrides && 1s * lasts_s <= kLinger)) return false;
+  return !stopped || isn == propose.isn;
+}
+
 void learn_isns(Vote& vote, Isns isns) {
   if (!isns.known) return;
   if (vote.has_isn && !is_same_syn(vote, isns.client)) return forget_connection(vote);
@@ -48,7 +54,7 @@ Votes::Votes(const Hasher& hasher, const Clocks& clocks, size_t limit, std::opti
 void Votes::tell_buried(const Key& key) {
   if (!observer_) return;
   tombstones(key.shard).each(
-      Print::of(key), now(), [&](Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+      Print::of(key), now(), [&](Print print, NodeId host, uint32_t isn, uint8_t lasts_s) {
         observer_({print.stand_in().unpack(), key.shard}, {.host = host, .isn = isn, .server_isn = lasts_s},
                   VoteEvent::kBuried);
       });
@@ -147,12 +153,10 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
     has_rivals = true;
     if (blocks(key, vote, propose, has_stopped(vote.host))) blocker = vote.host;
   });
-  // A round that the witnesses granted before the buried connection opened is over within the margin.
   bool is_buried = false;
-  tombstones(key.shard).each(Print::of(key), now(), [&](Print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+  tombstones(key.shard).each(Print::of(key), now(), [&](Print, NodeId host, uint32_t isn, uint8_t lasts_s) {
     is_buried = true;
-    if (host == propose.host || (propose.overrides && 1s * lasts_s <= kLinger)) return;
-    if (isn == propose.isn % 256 || !has_stopped(host)) blocker = host;
+    if (tombstone_blocks(propose, host, isn, lasts_s, has_stopped(host))) blocker = host;
   });
   if (blocker != NodeId::kNone || (own == nullptr && full(key.flow.protocol))) {
     if (has_forgotten) tell_all(key);
@@ -165,8 +169,8 @@ Votes::Outcome Votes::vote(const Key& key, const msg::Propose& propose,
   if (own == nullptr) {
     own = &add(key, {.host = propose.host, .of_one_round = true});
     if (!key.flow.is_tcp()) own->server_isn = static_cast<uint32_t>(propose.ballot);
-  } else if (own->ballot() != propose.ballot) {
-    own->of_one_round = false;
+  } else {
+    own->of_one_round &= own->ballot() == propose.ballot;
   }
   keep_highest(key, *own, propose.ballot, true, isn_of(propose));
   has_rivals ? tell_all(key) : tell(key, *own);

@@ -71,7 +71,7 @@ class Votes {
   }
   // Calls `visit(listed)` for the shard's tombstones whose hosts are `wanted`.
   void list_tombstones(ShardId shard, auto&& wanted, auto&& visit) const {
-    tombstones(shard).each(now(), [&](Print print, NodeId host, uint8_t isn, uint8_t lasts_s) {
+    tombstones(shard).each(now(), [&](Print print, NodeId host, uint32_t isn, uint8_t lasts_s) {
       if (wanted(host)) visit(print.listed(host, isn, lasts_s));
     });
   }
