@@ -38,3 +38,10 @@ In the third reboot of a test, a startup forwarder found all its paths broken fo
 `Reprieves.*` in the simulator, and `scenarios/long/restarts-without-etcd.toml` with real processes. In that drill etcd is killed, and then every forwarder, with its disk. With 0.5.1, all 300 connections were reset after 90 s. Now all 300 survive.
 
 The random runs of the kinds `mixed`, `race` and `storm` now stop etcd and restart most forwarders in a fifth of the runs, and those of `long` in half. Their judge used to excuse a host that stopped while its site's forwarders were unregistered. It no longer does, if the host has a link to every site and a majority could speak for it.
+
+## A host that has missed the forwarders' ids
+
+`--seed 4064 --kind long` resets a host's players. The host is cut off while the other sites' forwarders register anew. Then etcd fails, and all forwarders
+become startup forwarders. The host stops 90 s after the cut, though that healed after 23 s.
+The cause is inferred from 81 misaddressed datagrams: it pleads with the ids that it knows, and each startup forwarder answers only to the newest at its address.
+No fix was tried, since a reprieve from another id changes rule 10 and so needs the model first. It is a known issue.
