@@ -123,6 +123,11 @@ TEST(Panels, AMovedTcpPacketNeedsNoLookupOutsideItsPanel) {
   plan.traffic.udp = plan.traffic.silent = 0;
   Stage stage(plan);
   stage.connect();
+  // A closed connection's tombstone has no route, so its resent FIN would be looked up.
+  const auto is_closing = [&](const Connection& one) {
+    return one.server_closed && stage.world.now() - one.ended.value_or(stage.world.now()) < 1s;
+  };
+  while (std::ranges::any_of(stage.world.history.connections(), is_closing)) stage.run_for(100ms);
   for (SiteId site = 0; site < 6; ++site) stage.router.shift(site, (site + 3) % 6);
   stage.run_for(3s);
   stage.expect_all_go_on();
