@@ -205,3 +205,8 @@ Four more tenths ended at their start, because a compiler cache had given the bu
 **The question.** After the work on lateness, the storm, the datagrams within a site and the votes' memory, does the whole load hold, and where does its time go now?
 The one machine was losing 60% of its CPU to its host, and a single borrowed one has too little memory. Ten of 8 cores are the fewest that have the memory, and give each site
 a whole number of forwarders and hosts in each column. There is one run, on a fresh seed, with a clock that is 14 times slower, for 40 core-hours at most. It is void by the drill's own rules.
+
+**Run 25,** of commit f9ff6903 and seed 2, was valid and did not hold: 1,031 were late, 213 of them only with a FIN, and 135,171 were refused in the loss. No answer was wrong, no reset was late, and nobody was refused in a calm.
+[Its table](where-the-time-goes.md#the-second-table-after-the-first-work-on-speed) has the rest. It took 33 core-hours, seven of them for a first set of machines that was given back unused.
+
+Not run at the whole size: two more seeds, the four variants, and 1,200 forwarders.

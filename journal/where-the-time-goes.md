@@ -1,7 +1,7 @@
 # Where the time of Kestrel's whole load goes
 
-**Every figure here is from slow motion,** on one virtual machine of 32 EPYC cores that also ran compilers and other tests. Times are by the drill's clock unless they
-are called real, and a *core* is one CPU second in one of its seconds. No cluster was used, so each "machine" is a process that may use one core.
+**Every figure here is from slow motion,** and the first table is from one virtual machine of 32 EPYC cores that also ran compilers and other tests. Times are by the drill's clock unless they
+are called real, and a *core* is one CPU second in one of its seconds. Each of the fabric's machines is a process that may use one core.
 
     bench/phases.py run scenarios/whole/kestrel-whole.toml --slow auto --opening-per-s 2000000
 
@@ -77,3 +77,58 @@ So spreading the work cannot help, and each must be given less. No function has 
 
 CPU time reads too high, by the cold caches of 540 processes on 32 cores. In this run other tests' tracepoints also ran for each datagram, at about a tenth of the kernel's time.
 The sampling and the control threads together took 1 to 2% of each node's core.
+
+## The second table: after the first work on speed
+
+Commit f9ff6903, seed 2, with the same load and nodes. It ran [on ten machines](kestrel-whole.md#in-slow-motion-on-ten-machines) of 8 cores, in columns, with a clock that was 14 times slower.
+Their speeds differed by 1.7 times, and their hosts took 3 to 20% of their CPU. **So the costs compare only roughly with the first table's,** which also had other tests' tracepoints.
+
+**The run was valid, and did not hold.** No answer was wrong, no reset late, and nobody refused in a calm. But 1,031 were late, 213 of them only with a FIN, and 135,171 were refused in the loss.
+
+| | Measured | First table | Limit, counted as above |
+|---|--:|--:|--:|
+| Forwarders in a calm, cores | 138 | 171 | 15 |
+| Agents in a calm | 70 | 83 | 12 |
+| Forwarders in the two seconds after the loss | 197 | 235 | 16 |
+| The lab in a calm, without the trunk between the machines | 125 | 150 | 12 |
+| Real seconds for the timed part, on 80 cores | 196 | | 14 |
+| Real seconds in all | 699 | | 40 |
+| Memory, GB: forwarders; agents; lab | 39; 10; 32 | | |
+
+The clock was fixed beforehand, so the machines were half idle.
+
+| Phase, s | Half | 90% | Last | Why the last were last |
+|---|--:|--:|--:|---|
+| Start: forwarders | 5.3 | 6.2 | 6.8 | Waiting for etcd, as before. |
+| Start: agents | 9.7 | 10.8 | 11.7 | The same. Of the last 24, 19 were in the farthest site. |
+| Opening | 7.9 | 13.9 | 16.2 | The offered rate, and the machines' meeting. |
+| Finding the site suspect | 0.29 | 0.31 | 0.36 | Distance: all of the last 25 were in the two sites farthest from it. |
+| Finding it dead | 1.33 | 1.41 | 1.44 | Waiting for the others' word, in the farthest site. |
+| Moving: worst added delay | 0.08 | 0.59 | 1.86 | Long links: 872 of the 1,031 late ones had moved to the two sites that lie farthest from the rest. They were not traced further. |
+| Resetting | 1.38 | 1.45 | 1.96 | Not traced. 999 in 1,000 were done by 1.62 s. |
+| Refusals | 1.04 | 1.52 | 2.22 | **A slower machine.** It made 72,000 of the 87,000 `busy` refusals. Openings were back after 0.6 s. |
+
+| Single requests, ms | Typical | Slowest 1% | Worst |
+|---|--:|--:|--:|
+| Connecting | 291 | 451 | 1,931 |
+| A moved packet's delay in the fabric | 34 | 94 | 5,202, untraced; no byte was that late |
+| A bystander's worst added delay | 8.8 | 58 | 2,407 |
+| A reset | 1,384 | 1,483 | 1,963 |
+
+| Percent of a core | Forwarders: computing | Sending | Waiting | The busiest | Agents: computing | Sending | Waiting | The busiest |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Start | 4 | 2 | 94 | 15 | 1 | 1 | 99 | 3 |
+| Opening | 31 | 13 | 56 | 62 | 13 | 9 | 78 | 32 |
+| Calm | 33 | 13 | 54 | 70 | 19 | 11 | 71 | 45 |
+| First second of the loss | 63 | 18 | 20 | 99 | 31 | 10 | 59 | 58 |
+| Second second | 58 | 19 | 23 | 102 | 28 | 11 | 61 | 51 |
+| The four after | 47 | 15 | 38 | 88 | 22 | 12 | 66 | 46 |
+
+Disk again took none: under 1 KB a second under load.
+
+### What stands in the way
+
+1. **The gain is all in sending.** A calm forwarder's own code still takes a third of its core, and nearly twice that in the loss. The product is at eight times its limit.
+2. **There is now a tail.** The slowest machine's forwarders used 0.68 of a core in the calm and were full in the loss. The others used 0.40 to 0.50, and at most 0.85 on average. Nothing moves work off a forwarder that is slow but not starved.
+3. **About 49,000 refusals are not for want of CPU.** They are `timeout` and `dead_host`, and the fast machines made nearly all of the `timeout` ones.
+4. **The loss still makes much work.** Its first second has 8.5 million local lookups, 4.9 million questions to witnesses, and 15 million probes by forwarders and agents together.
