@@ -119,7 +119,9 @@ def summarise(seconds: list[Second]) -> dict[str, float]:
         "over_1_s": answered(seconds, "segment_trips", 1.1e6),
         "unanswered_segments": total("segments") - answered(seconds, "segment_trips"),
         "lost_datagrams": total("datagrams") - answered(seconds, "datagram_trips"),
+        "refused": total("refused"),
         "broken": total("broken"),
+        "echoes_in_pieces": total("pieces"),
     }
 
 

@@ -8,6 +8,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <bit>
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <queue>
@@ -72,7 +73,7 @@ struct Delays {
 
 // Of what began in one second. All the processes write to it.
 struct Second {
-  std::atomic<uint64_t> segments, datagrams, connects, broken;
+  std::atomic<uint64_t> segments, datagrams, connects, refused, broken, pieces;
   Delays segment_trips, datagram_trips, handshakes;
 };
 
@@ -155,6 +156,8 @@ class Players {
     uint32_t heard = 0;
     std::optional<Time> connecting_since{};
     Time leaves_at = Time::max();
+    std::array<uint8_t, sizeof(Message)> echo{};  // A stream may bring it in pieces.
+    size_t echo_bytes = 0;
   };
 
   Duration between(std::chrono::duration<double> least, std::chrono::duration<double> most) {
@@ -207,8 +210,8 @@ class Players {
   }
 
   void hear(Player& player) {
-    Message echo{};
-    const ssize_t size = recv(player.socket.value().get(), &echo, sizeof(echo), 0);
+    const ssize_t size = recv(player.socket.value().get(), &player.echo[player.echo_bytes],
+                              sizeof(Message) - player.echo_bytes, 0);
     if (size == 0 || (size < 0 && errno != EAGAIN)) return give_up(player);
     if (const std::optional<Time> since = std::exchange(player.connecting_since, std::nullopt)) {
       second_of(*since).handshakes.add(clock_now() - *since);
@@ -217,15 +220,22 @@ class Players {
     }
     if (size < 0) return;
     const bool is_match = player.kind == Kind::kMatch;
-    require(size == sizeof(echo) && echo == Message::of(player.name, echo.number, echo.sent) &&
-                (is_match ? echo.number < player.sent : echo.number == player.heard++),
-            "an echo was wrong");
+    player.echo_bytes += static_cast<size_t>(size);
+    if (!is_match && player.echo_bytes < sizeof(Message)) return void(++second_of(clock_now()).pieces);
+    const auto echo = std::bit_cast<Message>(player.echo);
+    require(
+        std::exchange(player.echo_bytes, 0) == sizeof(echo) &&
+            echo == Message::of(player.name, echo.number, echo.sent) &&
+            (is_match ? echo.number < player.sent : echo.number == player.heard++),
+        "an echo was wrong: player {} of kind {} has sent {}, and got {} bytes with number {} of player {}",
+        player.name, static_cast<int>(player.kind), player.sent, size, echo.number, echo.player);
     Second& second = second_of(echo.sent);
     (is_match ? second.datagram_trips : second.segment_trips).add(clock_now() - echo.sent);
   }
 
   void give_up(Player& player) {
-    ++second_of(clock_now()).broken;
+    Second& second = second_of(clock_now());
+    ++(player.connecting_since ? second.refused : second.broken);
     player.socket.reset();
   }
 
@@ -269,7 +279,9 @@ void play(const Options& options) {
     lines.push_back({{"segments", second.segments.load()},
                      {"datagrams", second.datagrams.load()},
                      {"connects", second.connects.load()},
+                     {"refused", second.refused.load()},
                      {"broken", second.broken.load()},
+                     {"pieces", second.pieces.load()},
                      {"segment_trips", second.segment_trips.json()},
                      {"datagram_trips", second.datagram_trips.json()},
                      {"handshakes", second.handshakes.json()}});
