@@ -21,10 +21,32 @@ One run each, on an EPYC virtual machine of 32 cores. The ends' cores include th
 | Mix, DNAT | 0.15; 1.1 | 12.0 | 44,089; 2,107 |
 | Matches, router | 0.12; 0.47 | 8.8 | 0; 4,127 |
 | Matches, DNAT | 0.13; 0.72 | 9.8 | 0; 4,077 |
+| Matches, the fabric | 0.13; 0.56 | 10.0 | 0; 3,033 |
 
 The router keeps its connections only because there is one host. DNAT loses more than a fifth, since the router hashes all flows anew.
 
-**The fabric has no valid figure yet,** so its worst gap is not known.
+With matches the fabric is level with a router. Every packet stayed in the kernels, the agent took 0.04 cores and a forwarder 0.05. In the loss the p99 was 85 ms.
+
+**The worst gap is the agent's cost for a TCP connection, and it is not fixed.** One agent cannot carry a host's share of the mix. "Before" is commit 6ed565cc, and each figure is from one run.
+
+| The mix | Before | After |
+|---|--:|--:|
+| Whole, in the calm: the agent's cores; newcomers refused in 5 s | 1.0; 147,740 | 1.0; 140,331 |
+| There: p99 of a round trip, s | 10.9 | 10.0 |
+| Whole, in the loss: open connections broken | 109 | 0 |
+| At 0.4 of it, 2,400 new connections a second: the agent's cores | 0.72 | 0.68 |
+| There: round trip, median and p99; median time to connect, ms | 0.15, 3.8; 3.4 | 0.15, 3.2; 3.4 |
+| The same with the agent killed for 950 ms: median round trip over the next 4 s, ms | 574 | 0.2 |
+| There: messages over 1 s late; unanswered 3 s after the end; datagrams lost | 50,595; 5,667; 33,389 | 33,689; 2,077; 16,271 |
+| There: newcomers refused | 13,392 | 16,934 |
+
+No echo was wrong. A refused player tries again, which multiplies the overload's counts.
+
+A connection costs the agent 280 µs, against the roofline's 50. Its profile is flat, and 81% of it is in the kernel: each write to the TUN device runs the receiver's whole stack in the agent's one thread, and with virtual links the way to the player too.
+So a real card will show less, by an unknown amount. Lending fresh connections gave only 6%, probably because these clients speak at once, before the hold is lent. Next: let the kernel pass FINs, and hand the TUN device's packets to other cores.
+After a restart every connection passes the new agent once, which overloads it for seconds at this load.
+
+One run ended with "an echo was wrong". The players had taken part of a message for a wrong one. They now join the pieces, of which an overloaded run has about 200, before and after alike.
 
 **A void run.** The first run of the fabric had a median of 811 ms and lost 40% of the matches' datagrams, and we took it for an overload that feeds itself. It was the benchmark's fault.
 Its rule that leads tunnels round the lab's relay turned their absent UDP checksum into a wrong one, so no empty tunnel was heard, and the forwarders' kernels carried nothing. `kernel_loss` had the same rule. The benchmark now prints each node's share of packets in the kernel.
@@ -40,6 +62,6 @@ The run does show what a network that drops tunnels costs: an agent that must ta
 | Replies to an exit had one 5-tuple | They have four. Sixteen would need as many empty tunnels at each beat, which the exit's process reads. A path that loses only long packets goes unnoticed on the three new ports. | `test_replies_leave_from_several_ports…` |
 | Datagrams over 1,308 bytes left the kernel | Tunnels have their own limit, which leaves 1,400. | `test_datagrams_stay_in_the_kernel…` |
 | A restart listed all tracked NAT flows | Only a table of format 1 does that now. | Not timed |
-| A new listener made the agent list the port's sockets | It asks only for the unconnected ones. Linux still walks them all, in the packet thread. | Not timed |
+| A new listener made the agent list the port's sockets | It asks only for the unconnected ones. Linux still walks them all, in the packet thread. | With 19,000 sockets and 20 joins a second, 0.19 cores. 0.5.1 took 0.77 on another machine, and 0.19 with no new listeners. |
 | tcx makes a device slow to delete | Kept, and stated in the manual. Ten devices took 0.6 s in 0.5.1. A tc filter would take the place of the qdisc that a container's bandwidth limit needs. | |
 | Each `block add` reads the whole list | `--file` reads it once for 60 blocks. | `test_a_file_of_blocks_is_added_whole_or_not_at_all` |

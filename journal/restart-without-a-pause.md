@@ -40,7 +40,7 @@ So from 200 ms after the agent's last turn, a datagram passes only to a named ta
 
 ## Measured
 
-`tests/kernel/test_stalled_agent.py` has each player answered after 1.1 s of absence, with the agent frozen and with it killed.
+`tests/kernel/test_stalled_agent.py` has each player answered after 1.1 s of absence, with the agent frozen, and each TCP player with it killed. [Under load](real-path.md#measured) the median delay is gone, but the new agent is then overloaded, and a fifth of the messages are late.
 
 ## Left
 
