@@ -344,7 +344,7 @@ bool Transfers::can_catch_up(ShardId shard, const Transfer& transfer, Health wor
   const size_t hopeful = seats_.panel(shard).voters.count([&](SiteId site) {
     if (site == node_.self.site) return false;
     const bool may_serve = !transfer.behind.has(site) && seats_.health(shard, site) <= worst;
-    return may_serve || transfer.homes[site].copied();
+    return may_serve || transfer.homes.has_copied(site);
   });
   return hopeful >= seats_.panel(shard).witnesses();
 }
@@ -478,8 +478,7 @@ bool Transfers::knows_the_living(ShardId shard) const {
 std::optional<Counter> Transfers::outcome(ShardId shard, const Transfer& transfer, size_t copied) const {
   if (copied >= copies_needed(shard))
     return caught_up(shard) ? Counter::kTransferRefresh : Counter::kTransferCatchUp;
-  if (std::ranges::any_of(transfer.sole_witnesses, &Source::copied) || transfer.lender.copied())
-    return Counter::kTransferCatchUp;
+  if (transfer.sole_witnesses.copied() > 0 || transfer.lender.copied()) return Counter::kTransferCatchUp;
   if (transfer.hosts && transfer.hosts->empty() && !is_doubted(transfer) && adopted(shard, transfer))
     return Counter::kTransferRebuild;
   return std::nullopt;
@@ -518,7 +517,7 @@ void Transfers::dispute_missing_votes(ShardId shard, size_t copied) {
 }
 
 void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
-  const auto copied = static_cast<size_t>(std::ranges::count_if(transfer.homes, &Source::copied));
+  const size_t copied = transfer.homes.copied();
   const std::optional<Counter> how = outcome(shard, transfer, copied);
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))

@@ -7,7 +7,9 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
 #include <memory>
+#include <ranges>
 
 #include "fabric/recovery/long_absences.h"
 #include "fabric/recovery/sole_witness.h"
@@ -93,13 +95,18 @@ class Transfers {
     void receive(const msg::Page& page);
     bool copied() const { return missing.empty(); }
   };
+  // By site. A forwarder begins with a transfer for each of its shards, and asks few sites in any.
+  struct Sources : std::map<SiteId, Source> {
+    bool has_copied(SiteId site) const { return contains(site) && at(site).copied(); }
+    size_t copied() const { return std::ranges::count_if(*this | std::views::values, &Source::copied); }
+  };
   struct Transfer {
     uint64_t id = 0;
     uint64_t sole_id = 0;  // Only a sole witness answers under this one.
     Time due{};            // Until then it needs no look, unless an answer or a verdict comes.
     size_t lists_awaited = 0;
-    std::array<Source, kMaxSites> homes;
-    std::array<Source, kMaxSites> sole_witnesses;  // In our own site, the seat's former holder.
+    Sources homes;
+    Sources sole_witnesses;  // In our own site, the seat's former holder.
     // The seat's earlier lines are asked in turn, each under a new id, until one has voted.
     size_t lines_passed = 0;
     uint64_t line_id = 0;
