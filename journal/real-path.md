@@ -61,7 +61,7 @@ The run does show what a network that drops tunnels costs: an agent that must ta
 | Notes for only 131,072 flows | The agent adds a map of four times the room when its table reaches three quarters, twice at most. The older maps stay, so nothing is copied. The largest program verifies in 23,050 instructions, from 20,256. Linux 6.1 was not tried. | `AFlowsNoteIsFoundAndErasedWhileTheNotesGrow` |
 | Replies to an exit had one 5-tuple | They have four. Sixteen would need as many empty tunnels at each beat, which the exit's process reads. A path that loses only long packets goes unnoticed on the three new ports. | `test_replies_leave_from_several_ports…` |
 | Datagrams over 1,308 bytes left the kernel | Tunnels have their own limit, which leaves 1,400. | `test_datagrams_stay_in_the_kernel…` |
-| A restart listed all tracked NAT flows | Only a table of format 1 does that now. | Not timed |
+| A restart listed all tracked NAT flows | Failed. Listing them only for a table of format 1 lost a masqueraded flow whose only datagram had waited for ARP, so it was taken back. | `test_a_masqueraded_flow_with_no_target_outlives_a_restart` |
 | A new listener made the agent list the port's sockets | It asks only for the unconnected ones. Linux still walks them all, in the packet thread. | With 19,000 sockets and 20 joins a second, 0.19 cores. 0.5.1 took 0.77 on another machine, and 0.19 with no new listeners. |
 | tcx makes a device slow to delete | Kept, and stated in the manual. Ten devices took 0.6 s in 0.5.1. A tc filter would take the place of the qdisc that a container's bandwidth limit needs. | |
 | Each `block add` reads the whole list | `--file` reads it once for 60 blocks. | `test_a_file_of_blocks_is_added_whole_or_not_at_all` |

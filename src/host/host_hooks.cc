@@ -37,7 +37,8 @@ absl::flat_hash_set<IpAddress> take_narrow_paths(const BpfObject& programs) {
 
 }  // namespace
 
-HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance, KeptHolds holds)
+HostHooks::HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance,
+                     std::span<Hold> holds)
     : tun_(tun),
       services_(config.settings.services),
       anycast_(addresses_of(services_)),

@@ -26,7 +26,7 @@ namespace ff {
 class HostHooks {
  public:
   // Throws if the programs cannot be loaded.
-  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance, KeptHolds holds);
+  HostHooks(const Config& config, const TunDevice& tun, Inheritance& inheritance, std::span<Hold> holds);
 
   // Puts right whatever is missing. Calling it again changes nothing, so a restart disturbs no packet.
   std::optional<NetworkFault> restore();

@@ -54,8 +54,7 @@ void HostServers::load() {
   redirected_.load();
 }
 
-void HostServers::resume(const Config& config, KeptHolds kept) {
-  const std::span<Hold> holds = kept.records;
+void HostServers::resume(const Config& config, std::span<Hold> holds) {
   load();
   // A reboot leaves the files, and a blank table.
   if (holds.empty()) {
@@ -70,7 +69,7 @@ void HostServers::resume(const Config& config, KeptHolds kept) {
     if (hold.id != HoldId::kNone && hold.server_number > ServerRecord::kClaimedAsAsked)
       records_.keep_number(bpf::port_of(hold.flow), hold.server_number);
   }
-  if (kept.name_no_server && (forwards(true) || forwards(false))) bind_masqueraded(holds);
+  if (!holds.empty() && (forwards(true) || forwards(false))) bind_masqueraded(holds);
   records_.for_each([&](const ServerRecord& record) { notes_.add_port(record.port, record.target); });
   std::vector<FlowNotes::Led> flows;
   for (const Hold* hold : latest_udp_holds(holds, bpf::kFirstKnownFlows)) {
@@ -79,7 +78,8 @@ void HostServers::resume(const Config& config, KeptHolds kept) {
   notes_.remind(flows);
 }
 
-// Version 0.5.0 did not note such a flow's server. It takes long on a host that tracks many flows.
+// Such a flow's server is not noted if its only datagram waited for ARP, or by version 0.5.0. This takes long
+// on a host that tracks many flows.
 void HostServers::bind_masqueraded(std::span<Hold> holds) {
   absl::flat_hash_map<Flow, TrackedFlow> all;
   tracked_.for_each_masqueraded([&](const TrackedFlow& one) { all[one.flow] = one; });

@@ -10,7 +10,6 @@
 #include "control/config/config.h"
 #include "host/flow_marks.h"
 #include "host/flow_notes.h"
-#include "host/kept_holds.h"
 #include "host/machine_services.h"
 #include "host/own_listeners.h"
 #include "host/redirected_flows.h"
@@ -27,7 +26,7 @@ class HostServers {
   HostServers(const Config& config, BpfObject& programs, Inheritance& inheritance, bpf::HostState& state);
 
   // For an agent with new maps, before its programs are attached.
-  void resume(const Config& config, KeptHolds kept);
+  void resume(const Config& config, std::span<Hold> holds);
   // Throws unless a successor would find every server in state_dir.
   void require_written() const {
     if (records_.empty()) return;

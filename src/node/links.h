@@ -8,7 +8,6 @@
 
 #include "control/config/config.h"
 #include "fabric/base/ports.h"
-#include "host/kept_holds.h"
 #include "io/inheritance.h"
 #include "io/network_watch.h"
 #include "wire/archive.h"
@@ -94,7 +93,8 @@ std::unique_ptr<Link> make_udp_forwarder_link(const Config& config, Inheritance&
 std::unique_ptr<AgentLink> make_udp_agent_link(const Config& config, Inheritance& inheritance);
 std::unique_ptr<Link> make_tun_forwarder_link(const Config& config, Inheritance& inheritance,
                                               ForwarderPrograms& programs);
+// `holds` are those that the last agent left.
 std::unique_ptr<AgentLink> make_tun_agent_link(const Config& config, Inheritance& inheritance,
-                                               KeptHolds holds);
+                                               std::span<Hold> holds);
 
 }  // namespace ff

@@ -374,6 +374,12 @@ def read_greeting(connection):
 
 def assert_echoes(connection, size):
     sent = os.urandom(size)
+
+    def send() -> None:
+        """In pieces, since the time-out of sendall() is for the whole call."""
+        for at in range(0, size, 1 << 20):
+            connection.sendall(sent[at : at + (1 << 20)])
+
     with concurrent.futures.ThreadPoolExecutor(1) as thread:
-        thread.submit(connection.sendall, sent)
+        thread.submit(send)
         assert receive_exactly(connection, size) == sent

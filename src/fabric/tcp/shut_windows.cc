@@ -191,8 +191,8 @@ Time ShutWindows::tick() {
 }
 
 void ShutWindows::open_inherited() {
-  constexpr size_t kHoldsAtOnce = 8192;
-  for (const size_t last = inherited_ - std::min(inherited_, kHoldsAtOnce); inherited_ > last;) {
+  constexpr size_t kSweptAtOnce = 8192;
+  for (const size_t last = inherited_ - std::min(inherited_, kSweptAtOnce); inherited_ > last;) {
     Hold& hold = table_.records()[--inherited_];
     if (hold.id != HoldId::kNone && hold.timer().is_guarded)
       guards_.try_emplace(hold.id, Guard{.hold = &hold, .timer = hold.timer(), .step = Guard::Step::kShut});
