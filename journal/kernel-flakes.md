@@ -13,3 +13,10 @@
 Every flush of neighbours is now repeated if it races Linux's own. The test of a client that resends seldom had about 200 ms to spare in real time, and now counts its 2 s as the other deadlines do.
 
 Three tests failed only with about 17 runnable tasks to a core, and are unchanged: `upgrade` (starved forwarders drop packets as `too_old`), `site_loss` (a newcomer was refused while sites suspected each other), and the expected failure of a replaced macvlan container, which passed.
+
+## In 0.6.0
+
+- `kernel.shaper` once lost a datagram of a new flow. **That was not reproduced,** in over 1,000 repeats and some thousands of flows. Two flows were refused, while the
+  machine stood for 12 s. The repeats did find [a real race](bugs/interrupted-socket-lookup.md) in that code. A failing test now prints the nodes' refusals and drops.
+- A download of 40 MB failed when it took over 10 s in all, since Python's `sendall` has one time-out for the whole call. It takes 6 to 7 s on crowded cores, before and after
+  this release's changes. It is now sent in pieces, so the time-out is for a stall, as it is in `recv`.

@@ -39,3 +39,10 @@ They are rare since a run costs the square of its sites.
 
 **Measured,** in virtual time: `scenarios/large/thirty-two-sites.toml` holds through two losses 8 s apart. 757 moved connections went on,
 the worst 841 ms late, and the last of 706 resets came at 1,595 ms.
+
+## A cost that the limit doubled
+
+A forwarder begins with a transfer for each of its shards, and each had room for two sources in every possible site. They are now kept only for the sites that
+are asked. In `rolling-restart`, in slow motion on crowded cores, a forwarder's handover paused packets for 9 to 17 ms with room for 16 sites, for 14 to 30 ms with
+32, and for 3 to 11 ms since. On steady cores at `--slow 2` the worst delay of 18 runs is 8.5 to 13 ms, where 6ed565cc has 11.5 to 15.
+That drill's limit of 50 ms is missed on a machine that loses half of its CPU, where delays reach 48 ms with no handover at all.

@@ -60,10 +60,6 @@ std::optional<NodeId> HoldTable::owner_of(Bytes memory) {
   return header.owner;
 }
 
-bool HoldTable::has_older_format(Bytes memory) {
-  return reinterpret_cast<const Header*>(memory.data())->version == kOlderFormatVersion;
-}
-
 std::array<Bytes, 2> HoldTable::fixed_parts(Bytes memory, const Settings& settings) {
   return {memory.first(records_offset(settings.shards)), memory.subspan(marks_offset(settings))};
 }

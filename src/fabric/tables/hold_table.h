@@ -53,7 +53,6 @@ class HoldTable {
 
   static size_t bytes_for(const Settings& settings);
   static std::optional<NodeId> owner_of(Bytes memory);
-  static bool has_older_format(Bytes memory);
 
   // All but the records.
   static std::array<Bytes, 2> fixed_parts(Bytes memory, const Settings& settings);
