@@ -13,15 +13,15 @@ bool has_tuple(const Packet& packet) { return packet.kind <= PacketKind::kIcmpEr
 
 }  // namespace
 
-Ingress::Ingress(Node& node, Home& home)
+Ingress::Ingress(Node& node, Home& home, const OwnRoute& own_route)
     : node_(node),
       home_(home),
       cache_(node),
-      openings_({node, home.seats(), cache_, budget_}, home,
+      openings_({node, home.seats(), cache_, budget_, own_route}, home,
                 [this](const Key& key, Backlog backlog, const Openings::Failure& failure) {
                   lookups_.on_failed_opening(key, std::move(backlog), failure);
                 }),
-      lookups_({node, home.seats(), cache_, budget_}, openings_, home.votes()),
+      lookups_({node, home.seats(), cache_, budget_, own_route}, openings_, home.votes()),
       joiner_(node, home.seats()),
       answers_(kAnswersPerSecond, kAnswersPerSecond / 10),
       larger_answers_(kLargerAnswersPerSecond, kLargerAnswersPerSecond) {

@@ -11,7 +11,7 @@ namespace ff {
 
 class Ingress {
  public:
-  Ingress(Node& node, Home& home);
+  Ingress(Node& node, Home& home, const OwnRoute& own_route);
 
   void on_packets(std::span<const Bytes> packets, Time received);
   void on_passed(const msg::Passed& passed);

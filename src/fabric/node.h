@@ -24,16 +24,6 @@ struct Node {
         transport(settings, self, life, clocks, peers, lanes, ports, counters) {}
 
   Time now() const { return clocks.now(); }
-  // Its players are better served elsewhere, so the router may be taking them away. Unless the other sites
-  // are a quorum without us, nobody can admit them sooner, and the router might take them across a cut.
-  bool last_resort() const { return (is_badly_linked() && !keeps_its_players) || is_held_up(); }
-  // One that is only relieved can still reach the homes, and serves whoever comes as usual.
-  bool lowers_its_route() const { return last_resort() || is_relieved(); }
-  bool is_relieved() const { return peers.is_relieved(self.id) && peers.has_quorum(); }
-  bool is_badly_linked() const { return is_cut_off || peers.has_only_lossy_links(); }
-  bool is_held_up() const {
-    return clocks.awake() < held_up_until && peers.sites_alive() > settings.roll().majority();
-  }
 
   // Asks whoever named a node that we do not know for its address.
   void ask_about(NodeId named, Peer& namer) {
@@ -65,7 +55,7 @@ struct Node {
   // What is queued is sent first. The addresses of the peers are carried, but not the membership.
   void serialize(Archive& archive) {
     transport.flush_all();
-    archive(clocks, counters, peers, transport, notifier, held_up_until, datagrams_named_);
+    archive(clocks, counters, peers, transport, notifier, datagrams_named_);
   }
 
   Settings settings;  // Only `services` and `peers` change it.
@@ -82,9 +72,6 @@ struct Node {
   Transport transport;
   Notifier notifier{settings.services, ports, counters, clocks.now()};
   Rules rules{settings, services};
-  Time held_up_until{};            // Set by the TableDelay, on the awake clock.
-  bool is_cut_off = false;         // Set by the OwnRoute.
-  bool keeps_its_players = false;  // Set by the Stakes.
 
  private:
   uint32_t datagrams_named_ = 0;

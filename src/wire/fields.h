@@ -28,7 +28,7 @@ struct Isns {
 };
 
 // The fabric may send a player's UDP datagram by several ways. All copies have one name, which no other
-// datagram has, whatever its bytes: see fabric/connection/delivered_names.h.
+// datagram has, whatever its bytes: see fabric/gate/delivered_names.h.
 struct DatagramName {
   uint64_t id = 0;     // 0 for a TCP packet, and for a datagram of which there is no copy.
   uint64_t at_ms = 0;  // On the fabric's clock. No copy left earlier.

@@ -1,5 +1,5 @@
 // A gate's memory of datagrams is bounded, and what it forgets must not come twice.
-#include "fabric/connection/delivered_names.h"
+#include "fabric/gate/delivered_names.h"
 
 #include <gtest/gtest.h>
 

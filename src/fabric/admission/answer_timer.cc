@@ -34,7 +34,7 @@ const Peer* choose_backstop(const Node& node, NodeId silent_host) {
 }  // namespace
 
 bool AnswerTimer::follows_an_outage(Time received) const {
-  return node_.last_resort() || !node_.peers.has_quorum() || follows(outages_.latest(), received);
+  return own_route_.last_resort() || !node_.peers.has_quorum() || follows(outages_.latest(), received);
 }
 
 void AnswerTimer::review_patience(Answer& answer, bool is_resend) const {
@@ -52,8 +52,8 @@ void AnswerTimer::hurry_if_diverted(Answer& answer) const {
   // The second SYN of a dead site's client has come a long way, and its refusal goes as far.
   if (may_follow_a_lost_syn(answer))
     answer.due = std::min(answer.due, answer.received + kDeadline - farthest_round_trip(node_) + 2 * kBeat);
-  if (!node_.last_resort() && node_.peers.has_quorum()) return;
-  const Duration detour = farthest_round_trip(node_) / (node_.last_resort() ? 2 : 1);
+  if (!own_route_.last_resort() && node_.peers.has_quorum()) return;
+  const Duration detour = farthest_round_trip(node_) / (own_route_.last_resort() ? 2 : 1);
   answer.due = std::min(answer.due, answer.received + kDeadline - detour);
 }
 
@@ -90,7 +90,8 @@ bool AnswerTimer::is_better_repeated(const Answer& answer) const {
   const Duration waited = node_.now() - answer.received;
   if (waited < 2 * node_.peers.roll_round_trip() + kBeat) return false;
   const Time came = node_.clocks.awake() - waited;
-  const bool held_up = node_.last_resort() ? !node_.peers.isolated() : any_failure_ >= came - kSuspectAfter;
+  const bool held_up =
+      own_route_.last_resort() ? !node_.peers.isolated() : any_failure_ >= came - kSuspectAfter;
   // Chance may have taken the SYN before this one, or take the next, and a third comes too late.
   if (!held_up || answer.repeated || node_.transport.links_are_lossy()) return false;
   // The SYN before this one would have been sent before any of the failures.
@@ -123,7 +124,7 @@ bool AnswerTimer::make_time_for(const Peer& host, const Key& key, Answer& answer
 
 // If not, only chance can have lost an earlier SYN, and a needless refusal is the far greater risk.
 bool AnswerTimer::may_be_resend(const Answer& answer) const {
-  return node_.last_resort() || may_follow_a_lost_syn(answer);
+  return own_route_.last_resort() || may_follow_a_lost_syn(answer);
 }
 
 bool AnswerTimer::may_follow_a_lost_syn(const Answer& answer) const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "fabric/admission/outages.h"
+#include "fabric/cluster/own_route.h"
 #include "fabric/recovery/route_fetch.h"
 #include "table/pacing.h"
 
@@ -25,8 +26,8 @@ struct Answer {
 
 class AnswerTimer {
  public:
-  AnswerTimer(Node& node, const RouteFetch& route_fetch)
-      : node_(node), route_fetch_(route_fetch), running_since_(node.clocks.awake()) {}
+  AnswerTimer(Node& node, const RouteFetch& route_fetch, const OwnRoute& own_route)
+      : node_(node), route_fetch_(route_fetch), own_route_(own_route), running_since_(node.clocks.awake()) {}
 
   // Whether an outage may have lost a SYN that was sent before one that came then.
   bool follows_an_outage(Time received) const;
@@ -67,6 +68,7 @@ class AnswerTimer {
 
   Node& node_;
   const RouteFetch& route_fetch_;
+  const OwnRoute& own_route_;
   Outages outages_{node_};
   Time started_at_ = node_.now();
   Time running_since_;  // On the awake clock, like the next three.

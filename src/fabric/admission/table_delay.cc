@@ -36,7 +36,7 @@ Time TableDelay::tick() {
   if (node_.clocks.starved()) ping_until_ = {};  // The delay is in this machine, not on the way.
   // The echoes that a stalled network has kept make every link seem slow for a moment.
   if (!is_far_from_all(node_)) near_at_ = now;
-  if (now - near_at_ > kLongestHitch) node_.held_up_until = now + kRouterTakes;
+  if (now - near_at_ > kLongestHitch) own_route_.note_held_up();
   if (now >= ping_until_) return Time::max();
   if (!timer_.due(node_.now())) return timer_.next();
 
@@ -65,7 +65,7 @@ Time TableDelay::tick() {
   }
   // If only our own site answers in time, the delay is ours.
   if (alive > majority && prompt <= 1) {
-    node_.held_up_until = now + kRouterTakes;
+    own_route_.note_held_up();
     ping_until_ = now + kPingFor;
   }
   return timer_.next();

@@ -2,6 +2,7 @@
 // players are then better served elsewhere. It pings from a slow round on, until all is well.
 #pragma once
 
+#include "fabric/cluster/own_route.h"
 #include "fabric/cluster/seats.h"
 #include "table/pacing.h"
 
@@ -9,7 +10,8 @@ namespace ff {
 
 class TableDelay {
  public:
-  TableDelay(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+  TableDelay(Node& node, Seats& seats, OwnRoute& own_route)
+      : node_(node), seats_(seats), own_route_(own_route) {}
 
   void on_slow_round(ShardId shard);
   void on_pong(Peer& from, const msg::Pong& pong);
@@ -18,6 +20,7 @@ class TableDelay {
  private:
   Node& node_;
   Seats& seats_;
+  OwnRoute& own_route_;
   ShardId shard_ = 0;
   Periodic timer_{100ms};
   Time ping_until_{};  // These times are on the awake clock.

@@ -53,14 +53,14 @@ void OwnRoute::review_touch() {
   if (!node_.peers.out_of_touch()) {
     out_of_touch_since_.reset();
     if (is_heard_ && !returns_at_) returns_at_ = now;
-    node_.is_cut_off = false;
+    is_cut_off_ = false;
     return;
   }
   out_of_touch_since_ = out_of_touch_since_.value_or(now);
-  node_.is_cut_off |= now >= std::min(excused_until_, *out_of_touch_since_ + kStallIsSuspectFor);
+  is_cut_off_ |= now >= std::min(excused_until_, *out_of_touch_since_ + kStallIsSuspectFor);
   // By the clock, and with no step: the first of a site's forwarders to return gets all of its players.
   const Duration wait = std::min(now - *out_of_touch_since_ - kOutageAllowed, kLongestWaitAfterCut);
-  if (returns_at_ && node_.last_resort()) returns_at_ = std::max(*returns_at_, now + wait);
+  if (returns_at_ && last_resort()) returns_at_ = std::max(*returns_at_, now + wait);
 }
 
 void OwnRoute::review_hearing() {

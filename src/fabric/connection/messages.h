@@ -62,7 +62,7 @@ struct Deny {
   bool of_override;
   bool is_racing;  // The rival's vote has no route, and its round may still be running.
 };
-struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/connection/yields.h.
+struct Yield {  // From a runner whose round is tied, to one of the two hosts: see fabric/gate/yields.h.
   uint64_t id;
   Flow flow;
 };

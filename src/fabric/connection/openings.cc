@@ -25,8 +25,9 @@ Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
       seats_(parts.seats),
       cache_(parts.cache),
       budget_(parts.budget),
+      own_route_(parts.own_route),
       hand_back_(std::move(hand_back)),
-      answers_(parts.node, home.route_fetch()),
+      answers_(parts.node, home.route_fetch(), parts.own_route),
       admission_(parts.node, parts.seats, home.votes(), answers_) {}
 
 bool Openings::has_room(const Key& key, const Answer& answer) {
@@ -164,10 +165,10 @@ bool Openings::start(Opening& opening) {
   // An older packet may have been passed to us.
   const bool fresh = node_.now() - opening.answer.received < kLongestVoteDelay;
   // A SYN goes at once or never, since TCP takes its timeout from its handshake's length.
-  if (fresh && (!key.flow.is_tcp() || node_.last_resort()))
+  if (fresh && (!key.flow.is_tcp() || own_route_.last_resort()))
     opening.pass_at = node_.now() + seats_.panel_round_trip(opening.key.shard) + kLongestVoteDelay;
   // A datagram waits if the others only have yet to say that they hear us, as after any pause.
-  if (key.flow.is_tcp() ? node_.last_resort() : node_.peers.isolated() || node_.is_held_up())
+  if (key.flow.is_tcp() ? own_route_.last_resort() : node_.peers.isolated() || own_route_.is_held_up())
     pass_to_another_site(opening);
   ask_for_round(opening, first_runner(key.shard));
   return true;
@@ -245,7 +246,7 @@ void Openings::on_reused(const msg::Reused& reused) {
   Opening* opening = openings_.find(reused.id);
   if (opening == nullptr) return;
   opening->reused = true;
-  if (!node_.last_resort()) opening->pass_at = opening->answer.received + kAnswerDue;
+  if (!own_route_.last_resort()) opening->pass_at = opening->answer.received + kAnswerDue;
 }
 
 void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
@@ -261,7 +262,7 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   const Peer* host = node_.peers.find(chosen.host);
   // A round that began again may have won with no collector.
   const bool offered = opening->offered_to == chosen.host && opening->offered_at == chosen.ballot;
-  const bool lapsed = node_.now() - opening->answer.received >= kOfferWaits || node_.last_resort();
+  const bool lapsed = node_.now() - opening->answer.received >= kOfferWaits || own_route_.last_resort();
   // To wait for an offer that was lost would treble the client's timeout.
   const bool may_be_lost = opening->key.flow.is_tcp() && node_.transport.links_are_lossy();
   if (host == nullptr || !offered || lapsed || copy_waits || may_be_lost) return retry(*opening);
@@ -315,7 +316,7 @@ void Openings::on_timer(Opening& opening) {
   if (opening.is_queued()) return on_long_wait(opening);
   if (opening.is_voting()) slow_runners_.on_overdue(opening.voting.runner, opening.id);
   if (opening.place == Place::kIfSynsAreReal) return borrow_or_wait(opening, /*has_spare=*/false);
-  if (node_.last_resort()) {
+  if (own_route_.last_resort()) {
     pass_to_another_site(opening);
     if (opening.is_voting() && is_better_repeated(opening) && leave_for_repeat(opening)) return;
   }

@@ -143,6 +143,7 @@ class Openings {
   Seats& seats_;
   RouteCache& cache_;
   BacklogBudget& budget_;
+  const OwnRoute& own_route_;
   HandBack hand_back_;
   Pending<Opening, true> openings_{node_.hasher, node_.first_id};
   // Second SYNs that a host has taken. Should it fail before its server answers, the third would be late.

@@ -14,8 +14,8 @@ namespace ff {
 
 class Rounds {
  public:
-  Rounds(Node& node, Home& home, const Residents& residents)
-      : node_(node), home_(home), residents_(residents) {}
+  Rounds(Node& node, Home& home, const Residents& residents, OwnRoute& own_route)
+      : node_(node), home_(home), residents_(residents), table_delay_(node, home.seats(), own_route) {}
 
   void prefetch(uint64_t id) const { rounds_.prefetch(id); }
   void on_open(Peer& from, const msg::Open& open);
@@ -89,7 +89,7 @@ class Rounds {
   Node& node_;
   Home& home_;
   const Residents& residents_;
-  TableDelay table_delay_{node_, home_.seats()};
+  TableDelay table_delay_;
   OverdueSites overdue_sites_{node_};
   Pending<Round, false> rounds_{node_.hasher, node_.first_id};
   std::deque<Waiting> waiting_;

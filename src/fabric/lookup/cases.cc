@@ -109,7 +109,7 @@ void Cases::close(Case& open_case, Counter backlog_cause) {
 }
 
 void Cases::watch_own_route() {
-  if (!std::exchange(route_lowered_, node_.lowers_its_route()) && route_lowered_)
+  if (!std::exchange(route_lowered_, own_route_.is_lowered()) && route_lowered_)
     router_settles_at_ = node_.now() + kRouterTakes + 2 * kBeat;
 }
 

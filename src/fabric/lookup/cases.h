@@ -15,7 +15,8 @@ class Cases : private Pending<Case, true> {
         node_(parts.node),
         seats_(parts.seats),
         cache_(parts.cache),
-        budget_(parts.budget) {}
+        budget_(parts.budget),
+        own_route_(parts.own_route) {}
 
   using Pending::erase;
   using Pending::find;
@@ -49,6 +50,7 @@ class Cases : private Pending<Case, true> {
   Seats& seats_;
   RouteCache& cache_;
   BacklogBudget& budget_;
+  const OwnRoute& own_route_;
   bool route_lowered_ = false;
   Time router_settles_at_{};
 };

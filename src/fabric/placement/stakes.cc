@@ -11,18 +11,16 @@ constexpr Duration kLongestStay = kFenceAfter - kReportVouchesFor;
 
 }  // namespace
 
-Stakes::Stakes(Node& node, const RouteCache& routes) : node_(node), routes_(routes) {}
+Stakes::Stakes(Node& node, const RouteCache& routes, OwnRoute& own_route)
+    : node_(node), routes_(routes), own_route_(own_route) {}
 
 // Once the players have been sent away they stay away, since each change of the route costs some of them.
 void Stakes::tick() {
-  if (std::ranges::count(node_.settings.services, Placement::kNearest, &Service::placement) == 0) {
-    node_.keeps_its_players = false;
-    return;
-  }
-  if (!node_.is_badly_linked()) {
+  if (std::ranges::count(node_.settings.services, Placement::kNearest, &Service::placement) == 0)
+    return own_route_.keep_players(false);
+  if (!own_route_.is_badly_linked()) {
     trouble_.reset();
-    node_.keeps_its_players = true;
-    return;
+    return own_route_.keep_players(true);
   }
   if (!trouble_) trouble_ = count_players();
   const bool is_hopeless =
@@ -31,7 +29,7 @@ void Stakes::tick() {
   // The other sites end a silent site's UDP flows, and those players can come back only elsewhere.
   const uint64_t kept = trouble_->tcp_here + (node_.peers.has_only_lossy_links() ? trouble_->udp_here : 0);
   if (is_hopeless || trouble_->all - kept + refused() - trouble_->refused_before > kept)
-    node_.keeps_its_players = false;
+    own_route_.keep_players(false);
 }
 
 Stakes::Trouble Stakes::count_players() const {

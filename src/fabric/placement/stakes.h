@@ -4,18 +4,18 @@
 // saved.
 #pragma once
 
+#include "fabric/cluster/own_route.h"
 #include "fabric/offload/route_cache.h"
 
 namespace ff {
 
 class Stakes {
  public:
-  Stakes(Node& node, const RouteCache& routes);
+  Stakes(Node& node, const RouteCache& routes, OwnRoute& own_route);
 
-  // Sets Node::keeps_its_players.
   void tick();
 
-  void serialize(Archive& archive) { archive(trouble_, node_.keeps_its_players); }
+  void serialize(Archive& archive) { archive(trouble_); }
 
  private:
   struct Trouble {
@@ -31,6 +31,7 @@ class Stakes {
 
   Node& node_;
   const RouteCache& routes_;
+  OwnRoute& own_route_;
   std::optional<Trouble> trouble_;
 };
 

@@ -4,7 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/connection/gate_expiry.h"
+#include "fabric/gate/gate_expiry.h"
 #include "fabric/tcp/reply_test.h"
 
 namespace ff {

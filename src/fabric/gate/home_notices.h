@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "fabric/connection/host_view.h"
+#include "fabric/gate/host_view.h"
 #include "fabric/recovery/kept_votes.h"
 #include "table/pacing.h"
 

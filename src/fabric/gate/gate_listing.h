@@ -2,7 +2,7 @@
 // whole shard. A denial frees votes, so each is backed by a floor, a bar or an epoch that admission heeds.
 #pragma once
 
-#include "fabric/connection/yields.h"
+#include "fabric/gate/yields.h"
 #include "fabric/offload/lent_holds.h"
 #include "fabric/recovery/deposits.h"
 #include "fabric/recovery/kept_votes.h"

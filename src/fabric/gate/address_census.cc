@@ -1,4 +1,4 @@
-#include "fabric/connection/address_census.h"
+#include "fabric/gate/address_census.h"
 
 #include "fabric/limits/crowding.h"
 

@@ -2,9 +2,9 @@
 // each against its hold before a server sees it, and follows the replies, which give the hold its numbers.
 #pragma once
 
-#include "fabric/connection/coming_packets.h"
-#include "fabric/connection/delivered_names.h"
-#include "fabric/connection/gate_expiry.h"
+#include "fabric/gate/coming_packets.h"
+#include "fabric/gate/delivered_names.h"
+#include "fabric/gate/gate_expiry.h"
 #include "fabric/offload/traffic_meter.h"
 
 namespace ff {

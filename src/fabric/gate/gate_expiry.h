@@ -3,10 +3,10 @@
 // about.
 #pragma once
 
-#include "fabric/connection/closed_ports.h"
-#include "fabric/connection/gate_parts.h"
-#include "fabric/connection/removed_addresses.h"
-#include "fabric/connection/residents.h"
+#include "fabric/gate/closed_ports.h"
+#include "fabric/gate/gate_parts.h"
+#include "fabric/gate/removed_addresses.h"
+#include "fabric/gate/residents.h"
 #include "table/zeroed_array.h"
 
 namespace ff {

@@ -1,4 +1,4 @@
-#include "fabric/connection/route_push.h"
+#include "fabric/gate/route_push.h"
 
 #include "fabric/peers/epochs.h"
 

@@ -1,4 +1,4 @@
-#include "fabric/connection/gate_expiry.h"
+#include "fabric/gate/gate_expiry.h"
 
 #include "fabric/base/invariant.h"
 #include "fabric/cluster/affinity.h"

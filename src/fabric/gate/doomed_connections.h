@@ -2,7 +2,7 @@
 // the hosts know which there are. A host counts its own a part at a time, since its table may have millions.
 #pragma once
 
-#include "fabric/connection/moved_holds.h"
+#include "fabric/gate/moved_holds.h"
 
 namespace ff {
 

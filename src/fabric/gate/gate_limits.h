@@ -2,7 +2,7 @@
 // turns away for that reason. It is asked about no open one, so it evicts nothing and delays no moved player.
 #pragma once
 
-#include "fabric/connection/address_census.h"
+#include "fabric/gate/address_census.h"
 #include "fabric/limits/crowding.h"
 #include "fabric/placement/backends.h"
 

@@ -2,7 +2,7 @@
 // service's backends must wait for it all the same. So such holds are counted, a part of the table at a time.
 #pragma once
 
-#include "fabric/connection/gate_parts.h"
+#include "fabric/gate/gate_parts.h"
 
 namespace ff {
 

@@ -1,6 +1,6 @@
-#include "fabric/connection/gate_listing.h"
+#include "fabric/gate/gate_listing.h"
 
-#include "fabric/connection/home_notices.h"
+#include "fabric/gate/home_notices.h"
 #include "fabric/tables/tombstones.h"
 
 namespace ff {

@@ -1,4 +1,4 @@
-#include "fabric/connection/residents.h"
+#include "fabric/gate/residents.h"
 
 #include "fabric/cluster/affinity.h"
 #include "fabric/peers/epochs.h"

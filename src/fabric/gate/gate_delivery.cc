@@ -1,4 +1,4 @@
-#include "fabric/connection/gate_delivery.h"
+#include "fabric/gate/gate_delivery.h"
 
 #include "fabric/base/numbers.h"
 #include "fabric/placement/named_servers.h"

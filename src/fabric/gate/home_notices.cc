@@ -1,4 +1,4 @@
-#include "fabric/connection/home_notices.h"
+#include "fabric/gate/home_notices.h"
 
 #include "fabric/cluster/affinity.h"
 

@@ -1,4 +1,4 @@
-#include "fabric/connection/gate_limits.h"
+#include "fabric/gate/gate_limits.h"
 
 namespace ff {
 

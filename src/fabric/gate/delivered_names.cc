@@ -1,4 +1,4 @@
-#include "fabric/connection/delivered_names.h"
+#include "fabric/gate/delivered_names.h"
 
 #include "hashing/mix.h"
 

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "fabric/connection/gate_listing.h"
+#include "fabric/gate/gate_listing.h"
 
 namespace ff {
 

@@ -1,4 +1,4 @@
-#include "fabric/connection/host_view.h"
+#include "fabric/gate/host_view.h"
 
 namespace ff {
 

@@ -1,4 +1,4 @@
-#include "fabric/connection/gate_admission.h"
+#include "fabric/gate/gate_admission.h"
 
 #include "fabric/base/shares.h"
 #include "fabric/cluster/affinity.h"

@@ -2,9 +2,9 @@
 // or no server for it. Admission decides whether a tuple gets a hold here.
 #pragma once
 
-#include "fabric/connection/gate_delivery.h"
-#include "fabric/connection/gate_limits.h"
-#include "fabric/connection/gate_listing.h"
+#include "fabric/gate/gate_delivery.h"
+#include "fabric/gate/gate_limits.h"
+#include "fabric/gate/gate_listing.h"
 #include "table/recent_names.h"
 
 namespace ff {

@@ -1,8 +1,8 @@
 // What the gate's admission, delivery and expiry share.
 #pragma once
 
-#include "fabric/connection/ended_flows.h"
-#include "fabric/connection/home_notices.h"
+#include "fabric/gate/ended_flows.h"
+#include "fabric/gate/home_notices.h"
 #include "fabric/placement/backends.h"
 #include "fabric/tcp/tcp_repair.h"
 
