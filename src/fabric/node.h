@@ -55,7 +55,9 @@ struct Node {
   // What is queued is sent first. The addresses of the peers are carried, but not the membership.
   void serialize(Archive& archive) {
     transport.flush_all();
-    archive(clocks, counters, peers, transport, notifier, datagrams_named_);
+    archive.by_name(Named{"clocks", clocks}, Named{"counters", counters}, Named{"peers", peers},
+                    Named{"transport", transport}, Named{"notifier", notifier},
+                    Named{"datagrams_named", datagrams_named_});
   }
 
   Settings settings;  // Only `services` and `peers` change it.

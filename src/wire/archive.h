@@ -1,10 +1,13 @@
 // Carries a state machine's fields to the process that takes over from this one. One list of fields serves
-// for saving and for loading. A release that changes such a list raises kHandoverVersion.
+// for saving and for loading. A node's parts and its counters go by name, so a release can add or drop one
+// and still take over from the last. One that changes a part's own list raises kHandoverVersion.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <ranges>
 #include <stdexcept>
+#include <string>
 
 #include "packet/time.h"
 #include "wire/codec.h"
@@ -12,6 +15,14 @@
 namespace ff {
 
 constexpr uint32_t kHandoverVersion = 9;
+
+template <typename Part>
+struct Named {
+  std::string name;
+  Part& part;
+};
+template <typename Part>
+Named(const char*, Part&) -> Named<Part>;
 
 class Archive {
  public:
@@ -27,6 +38,17 @@ class Archive {
   template <typename... Fields>
   void operator()(Fields&... fields) {
     (serialize(fields), ...);
+  }
+  // Loading passes over a part that is not named here, and leaves as it is one that was not saved.
+  template <typename... Parts>
+  void by_name(Named<Parts>... parts) {
+    std::map<std::string, Bytes> saved_parts;
+    if (loading()) {
+      serialize(saved_parts);
+    } else {
+      count(sizeof...(parts));
+    }
+    (carry_named(parts.name, parts.part, saved_parts), ...);
   }
   // How many elements follow: `size` when saving.
   size_t count(size_t size) {
@@ -75,6 +97,20 @@ class Archive {
   template <typename First, typename Second>
   void serialize(std::pair<First, Second>& pair) {
     (*this)(pair.first, pair.second);
+  }
+
+  template <typename Part>
+  void carry_named(std::string& name, Part& part, const std::map<std::string, Bytes>& saved_parts) {
+    if (!loading()) {
+      Archive own;
+      own(part);
+      Bytes bytes = own.saved();
+      (*this)(name, bytes);
+    } else if (const auto found = saved_parts.find(name); found != saved_parts.end()) {
+      Archive own(found->second);
+      own(part);
+      own.expect_end();
+    }
   }
 
   template <typename Unsigned, typename T>

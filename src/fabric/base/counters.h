@@ -1,13 +1,16 @@
 // What a node counts: one counter for each cause of a drop, a refusal and a reset. They are one list,
-// since most are counted in several folders. A counter's place in it is part of what a node hands over to its
-// successor, so a release that changes the list raises kHandoverVersion.
+// since most are counted in several folders.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
+#include <vector>
 
 namespace ff {
+
+class Archive;
 
 // X(enumerator, family, cause). A family with causes is one metric with a `cause` label.
 #define FF_COUNTERS(X)                                                \
@@ -109,6 +112,8 @@ enum class Counter : uint8_t {
 struct CounterName {
   std::string_view family;
   std::string_view cause;
+
+  bool operator==(const CounterName&) const = default;
 };
 
 inline constexpr std::array kCounterNames{
@@ -125,6 +130,10 @@ struct Counters {
     for (size_t index = 0; index < values.size(); ++index) values[index] += other.values[index];
   }
   uint64_t operator[](Counter counter) const { return values[static_cast<size_t>(counter)]; }
+  void serialize(Archive& archive);
 };
+
+// For each counter of the release that saves, this release's of the same name, if it has one.
+std::vector<std::optional<Counter>> carry_counter_names(Archive& archive);
 
 }  // namespace ff

@@ -58,10 +58,13 @@ class EndingLog {
       for (carried_ = std::max(carried_, dropped_); carried_ < end() && some.size() < most; ++carried_)
         some.push_back(entries_[carried_ - dropped_]);
     }
+    const std::vector<std::optional<Counter>> causes = carry_counter_names(archive);
     archive(some);
     if (!archive.loading()) return carried_ == end();
-    for (const Ending& ending : some) {
-      Archive::require(static_cast<size_t>(ending.cause) < kCounterNames.size());
+    for (Ending& ending : some) {
+      const std::optional<Counter> cause = causes.at(static_cast<size_t>(ending.cause));
+      if (!cause) continue;
+      ending.cause = *cause;
       append(ending);
     }
     return false;

@@ -1,0 +1,31 @@
+#include "fabric/base/counters.h"
+
+#include <algorithm>
+
+#include "wire/archive.h"
+
+namespace ff {
+
+std::vector<std::optional<Counter>> carry_counter_names(Archive& archive) {
+  std::vector<std::pair<std::string, std::string>> names;
+  for (const CounterName& name : kCounterNames) names.emplace_back(name.family, name.cause);
+  archive(names);
+  std::vector<std::optional<Counter>> own;
+  for (const auto& [family, cause] : names) {
+    const auto* found = std::ranges::find(kCounterNames, CounterName{family, cause});
+    own.emplace_back();
+    if (found != kCounterNames.end()) own.back() = static_cast<Counter>(found - kCounterNames.begin());
+  }
+  return own;
+}
+
+void Counters::serialize(Archive& archive) {
+  const Counters before = std::exchange(*this, {});
+  for (const std::optional<Counter> counter : carry_counter_names(archive)) {
+    uint64_t value = counter ? before[*counter] : 0;
+    archive(value);
+    if (counter) add(*counter, value);
+  }
+}
+
+}  // namespace ff
