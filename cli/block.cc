@@ -69,10 +69,7 @@ nlohmann::json block_row(const BlockRecord& block) {
   nlohmann::json row{{"prefix", block.network.to_string()}, {"service", nullptr}, {"until", nullptr}};
   if (!block.service.empty()) row["service"] = block.service;
   if (!block.has_service) row["in_force"] = false;
-  if (block.until) {
-    row["until"] = absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(block.until->count()),
-                                    absl::UTCTimeZone());
-  }
+  if (block.until) row["until"] = utc_text(*block.until);
   return row;
 }
 

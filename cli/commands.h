@@ -13,6 +13,8 @@ void add_setup_commands(CLI::App& app);
 void add_service_commands(CLI::App& app);
 void add_inspect_commands(CLI::App& app);
 void add_top_command(CLI::App& app);
+void add_changes_command(CLI::App& app);
+void add_handover_command(CLI::App& app);
 void add_why_command(CLI::App& app);
 void add_backend_commands(CLI::App& app);
 void add_block_commands(CLI::App& app);

@@ -11,11 +11,13 @@ namespace {
 
 void add_commands(CLI::App& app) {
   add_node_commands(app);
+  add_handover_command(app);
   add_setup_commands(app);
   add_service_commands(app);
   add_inspect_commands(app);
   add_top_command(app);
   add_why_command(app);
+  add_changes_command(app);
   add_backend_commands(app);
   add_block_commands(app);
   add_network_commands(app);

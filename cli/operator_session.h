@@ -37,6 +37,8 @@ struct Session {
   // Throws if the forwarders do not follow the etcd that has answered, up to this session's writes and
   // `written`.
   void confirm(EtcdRevision written = EtcdRevision::kNone);
+  // After a change, which stands even if this fails.
+  void trim_log();
   // Confirms what was done, and says it: `text`, or `facts` as JSON.
   void report(const std::string& text, nlohmann::json facts = nlohmann::json::object());
   // For what holds even though no forwarder follows etcd.

@@ -8,25 +8,37 @@
 namespace ff::cli {
 namespace {
 
-void apply_file(Session& session, double timeout_s) {
+struct ApplyChoices {
+  double timeout_s = 20;
+  bool is_dry_run = false;
+  std::set<std::string> only;
+};
+
+void apply_file(Session& session, const ApplyChoices& choices) {
   const std::string& path = session.options.target;
   const AppliedServices done =
       apply_services(session.config, read_service_file(read_small_file(path), path),
-                     {session.options.force, std::chrono::ceil<Duration>(timeout_s * 1s)});
-  session.confirm(done.version);
-  std::vector<std::string> parts;
-  for (const auto& [verb, names] :
-       {std::pair{"added", done.added}, {"changed", done.changed}, {"removed", done.removed}}) {
-    if (!names.empty()) parts.push_back(fmt::format("{} {}", verb, fmt::join(names, ", ")));
+                     {session.options.force, std::chrono::ceil<Duration>(choices.timeout_s * 1s),
+                      choices.is_dry_run, choices.only});
+  nlohmann::json facts{
+      {"added", done.added}, {"changed", done.changed}, {"removed", done.removed}, {"renamed", done.renamed}};
+  std::string text = done.summary();
+  if (choices.is_dry_run) {
+    text =
+        text.empty() ? "This would change no service." : "Nothing was written. This would have " + text + ".";
+    if (done.may_end_connections)
+      text += session.options.force
+                  ? " That may end live connections."
+                  : " The hosts will refuse it if it would end a live connection or a claim.";
+    facts["may_end_connections"] = done.may_end_connections;
+    return session.report_unconfirmed(text, facts);
   }
-  for (const auto& [from, to] : done.renamed) parts.push_back(fmt::format("renamed {} to {}", from, to));
-  if (parts.empty()) parts.emplace_back("the fabric has these services already");
-  if (!done.all_nodes_have_them) parts.emplace_back("some node has yet to read them from etcd");
-  session.report(fmt::to_string(fmt::join(parts, "; ")), {{"added", done.added},
-                                                          {"changed", done.changed},
-                                                          {"removed", done.removed},
-                                                          {"renamed", done.renamed},
-                                                          {"all_nodes", done.all_nodes_have_them}});
+  session.confirm(done.version);
+  if (text.empty()) text = "the fabric has these services already";
+  if (!done.all_nodes_have_them) text += "; some node has yet to read them from etcd";
+  facts["all_nodes"] = done.all_nodes_have_them;
+  session.report(text, facts);
+  session.trim_log();
 }
 
 void show_services(Session& session) {
@@ -59,12 +71,17 @@ void update_services(Session& session) {
 void add_service_commands(CLI::App& app) {
   CLI::App& group =
       *app.add_subcommand("service", "Change or show the fabric's services")->require_subcommand(1);
-  const auto timeout_s = std::make_shared<double>(20);
-  add_operator_command(group, "apply", "Make a file's services the fabric's, with no restart",
-                       [timeout_s](Session& session) { apply_file(session, *timeout_s); })
-      .target("A file of [[service]] tables, or a node's file")
-      .forceable()
-      ->add_option("--timeout", *timeout_s, "Seconds to wait for the nodes at each step")
+  const auto choices = std::make_shared<ApplyChoices>();
+  OperatorCommand apply =
+      add_operator_command(group, "apply", "Make a file's services the fabric's, with no restart",
+                           [choices](Session& session) { apply_file(session, *choices); });
+  apply.target("A file of [[service]] tables, or a node's file").forceable();
+  apply->add_flag("--dry-run", choices->is_dry_run, "Say what would change, and write nothing");
+  apply
+      ->add_option("--only", choices->only, "Leave all services but this one as they are. It may be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  apply->add_option("--timeout", choices->timeout_s, "Seconds to wait for the nodes at each step")
       ->check(CLI::Range(0.0, 3600.0))
       ->capture_default_str();
   add_operator_command(group, "show", "Print the applied services, as a file for `service apply`",

@@ -221,9 +221,18 @@ void add_key(CLI::App& app) {
   const CLI::Option* owner =
       token->add_option("--owner", "With --claim: the one that is good only for this owner")
           ->type_name("NAME")
+          ->check([](const std::string& text) { return is_plain_name(text) ? "" : "not a name"; })
           ->needs("--claim");
-  token->callback([path, change, claim, owner] {
+  const CLI::Option* service =
+      token->add_option("--service", "With --claim: the one that is good only for this service")
+          ->type_name("NAME")
+          ->needs("--claim")
+          ->check([](const std::string& text) { return is_plain_name(text) ? "" : "not a name"; });
+  token->callback([path, change, claim, owner, service] {
     const ClusterKey own = read_key_file(*path).cluster.front();
+    if (*service)
+      return fmt::print(
+          "{}\n", services_token(own, service->as<std::string>(), *owner ? owner->as<std::string>() : ""));
     if (*owner) return fmt::print("{}\n", owners_token(own, owner->as<std::string>()));
     const auto derive = *claim ? claim_token : read_token;
     fmt::print("{}\n", (*change ? change_token : derive)(own));

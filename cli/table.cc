@@ -1,6 +1,7 @@
 #include "table.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -30,6 +31,11 @@ nlohmann::json abbreviated(const nlohmann::json& value) {
   size_t unit = 0;
   for (; scaled >= 999.5; ++unit) scaled /= 1000;
   return fmt::format("{:.3g}{}", scaled, kUnits[unit]);
+}
+
+std::string utc_text(std::chrono::seconds since_1970) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixSeconds(since_1970.count()),
+                          absl::UTCTimeZone());
 }
 
 void print_table(const nlohmann::json& rows, const std::vector<std::string>& fields) {

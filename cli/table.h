@@ -1,6 +1,7 @@
 // Prints rows of JSON as a table for people.
 #pragma once
 
+#include <chrono>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@ std::string cell_text(const nlohmann::json& value);
 nlohmann::json abbreviated(const nlohmann::json& value);
 // The headings are the fields' names.
 void print_table(const nlohmann::json& rows, const std::vector<std::string>& fields);
+std::string utc_text(std::chrono::seconds since_1970);
 void print_json(const nlohmann::json& value);
 
 }  // namespace ff::cli

@@ -90,15 +90,20 @@ ClaimRequest for_backend(ClaimRequest read, const Config& config, size_t positio
   return read;
 }
 
-ClaimRequest for_its_backend(const ClaimRequest& read, const Config& config, const std::string& name,
-                             std::optional<PortRange> range, const IsHeld& is_held) {
+ClaimRequest for_its_backend(const ClaimRequest& read, const Config& config, const AdminRequest& request,
+                             const std::string& name, std::optional<PortRange> range, const IsHeld& is_held) {
   const bool is_any = !range;
-  const auto fits = [&](const BackendConfig& backend) {
+  const auto serves = [&](const BackendConfig& backend) {
     return backend.has_service && (name.empty() ? !backend.is_superseded : backend.name == name) &&
            (is_any ? config.settings.services[backend.service].placement == Placement::kClaimed
                    : meets(range.value_or(PortRange{}), config.settings.services[backend.service]));
   };
+  const auto fits = [&](const BackendConfig& backend) {
+    return serves(backend) && request.may_touch(config.settings.services[backend.service]);
+  };
   const auto fitting = std::ranges::count_if(config.backends, fits);
+  if (fitting == 0 && std::ranges::any_of(config.backends, serves))
+    throw Forbidden(fmt::format("this token is good only for the service {}", request.only_service));
   require(!is_any || fitting > 0, R"(ports: "any" needs a backend whose service has placement = "claimed")");
   require(!is_any || !read.claimant.owner.empty(),
           R"(ports: "any" needs an owner, by which it is found again)");
@@ -161,7 +166,7 @@ Targets ClaimRequest::targets_of(ServicePort port) const {
 }
 
 std::string pid_namespace() {
-  struct stat facts{};
+  struct stat facts {};
   return stat("/proc/self/ns/pid", &facts) == 0 ? std::to_string(facts.st_ino) : "";
 }
 
@@ -190,7 +195,7 @@ ClaimRequest read_claim_request(const Config& config, const AdminRequest& reques
   if (read.release && !is_any &&
       std::ranges::none_of(config.settings.services, std::bind_front(meets, *range)))
     return read;
-  read = for_its_backend(read, config, query["backend"], is_any ? std::nullopt : range, is_held);
+  read = for_its_backend(read, config, request, query["backend"], is_any ? std::nullopt : range, is_held);
   const Service& service = config.settings.services[config.backends[read.claimant.backend].service];
   for (const PortClash& clash : port_clashes(config))
     require(read.release || std::ranges::count(read.ports, clash.port) == 0, clash.problem);

@@ -55,6 +55,12 @@ struct ClaimRequest {
   ServerProcesses others_of(const Claimant& holder) const;
 };
 
+// The request's token is another service's.
+class Forbidden : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 bool is_running(pid_t process);
 // This process's, as the parameter `pid_namespace` gives it. Empty if it is not known.
 std::string pid_namespace();

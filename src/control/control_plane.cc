@@ -203,6 +203,7 @@ struct ControlPlane::Parts {
       check_reload(*before, *next, operators_word());
       require_known_services(*next, before->backends.size());
       next->follows_pods = before->follows_pods;
+      next->is_supervised = before->is_supervised;
       set_config(next);
       decided.reload_refusal.clear();
       start_checks(before->backends);
@@ -327,6 +328,11 @@ ControlPlane::ControlPlane(const Config& config, std::optional<NodeId> kept, std
     : parts_(std::make_unique<Parts>(config, kept, std::move(wake), past)) {}
 
 ControlPlane::~ControlPlane() = default;
+
+void ControlPlane::tell_handovers(std::function<void(HandoverWatch&)> news) {
+  if (parts_->admin)
+    parts_->background.post([&watch = parts_->admin->handovers(), news = std::move(news)] { news(watch); });
+}
 
 std::optional<ControlPlane::Joined> ControlPlane::joined() {
   const Registry::View view = parts_->registry.view();

@@ -12,6 +12,8 @@
 
 namespace ff {
 
+class HandoverWatch;
+
 // update() throws it. The node's id may be another's, so nothing must be kept under it.
 class Disowned : public std::runtime_error {
  public:
@@ -96,6 +98,8 @@ class ControlPlane {
   void change_membership(const MembershipChange& change);
   // Reads the node's file again, in the background. A bad change is logged and refused whole.
   void reload();
+  // `news` runs in the background, if the node has an admin port.
+  void tell_handovers(std::function<void(HandoverWatch&)> news);
   // The node's last word: it will never serve under this id again. False if etcd did not confirm in time.
   bool retire(Duration patience);
 

@@ -104,12 +104,13 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   Forwarder& forwarder() { return forwarder_; }
 
   void take_over(const Predecessor& predecessor) {
-    predecessor.take_over([this] { return control_.joined().value().membership->revision; },
-                          [this](Archive& archive) {
-                            const bool last = forwarder_.load_slice(archive);
-                            if (last) serialize(archive);
-                            return last;
-                          });
+    predecessor.take_over(
+        control_, [this] { return control_.joined().value().membership->revision; },
+        [this](Archive& archive) {
+          const bool last = forwarder_.load_slice(archive);
+          if (last) serialize(archive);
+          return last;
+        });
   }
 
  private:

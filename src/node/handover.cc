@@ -5,10 +5,12 @@
 #include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
 
+#include "control/admin/handover_watch.h"
 #include "control/config/key_file.h"
 #include "io/clock.h"
 #include "node/node.h"
@@ -134,7 +136,7 @@ Parcel Predecessor::await() const {
   return std::move(*parcel);
 }
 
-void Predecessor::take_over(absl::FunctionRef<Revision()> known,
+void Predecessor::take_over(ControlPlane& control, absl::FunctionRef<Revision()> known,
                             absl::FunctionRef<bool(Archive&)> load) const {
   for (bool last = false; !last;) {
     Archive request;
@@ -147,13 +149,14 @@ void Predecessor::take_over(absl::FunctionRef<Revision()> known,
     archive.expect_end();
   }
   line_.send({});
+  control.tell_handovers(&HandoverWatch::note_taken_over);
 }
 
-Succession::Succession(const Config& config, Inheritance& inheritance, Estate& estate, Announcer* announcer)
-    : inheritance_(inheritance), estate_(estate), announcer_(announcer) {
+Succession::Succession(ControlPlane& control, Inheritance& inheritance, Estate& estate, Announcer* announcer)
+    : control_(control), inheritance_(inheritance), estate_(estate), announcer_(announcer) {
   try {
-    listener_ =
-        inheritance.open("handover", [&] { return ParcelLine::listen(handover_socket_name(config)); });
+    listener_ = inheritance.open("handover",
+                                 [&] { return ParcelLine::listen(handover_socket_name(control.config())); });
     poller_.watch(listener_.get(), kListener);
   } catch (const std::system_error& error) {
     spdlog::warn("no process will be able to take over from this one: {}", error.what());
@@ -269,6 +272,7 @@ void Succession::keep_route() const {
 
 void Succession::hang_up(std::string_view why) {
   spdlog::warn("the handover is off, and this process goes on: {}", why);
+  control_.tell_handovers([why = std::string(why)](HandoverWatch& watch) { watch.note_refusal(why); });
   caller_.reset();
   estate_.abandon_handover();
 }
@@ -286,12 +290,23 @@ void leave_parent() {
   if (checked(fork(), "cannot leave the running node") != 0) _exit(0);
 }
 
-void start_successor(const Config& config) {
-  std::signal(SIGCHLD, SIG_IGN);  // It leaves no zombie.
-  start_node(config, {"--take-over", "--leave-parent"});
+void report_failure(std::string_view why, int to) {
+  send(to, why.data(), why.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
-std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options) {
+void start_successor(ControlPlane& control) {
+  std::signal(SIGCHLD, SIG_IGN);  // It leaves no zombie.
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) < 0)
+    return spdlog::error("cannot start a successor: {}", std::generic_category().message(errno));
+  const Descriptor report(ends[1]);
+  control.tell_handovers(
+      [own = std::make_shared<Descriptor>(ends[0])](HandoverWatch& watch) { watch.follow(std::move(*own)); });
+  start_node(control.config(), {"--take-over", "--leave-parent", "--report"}, &report);
+}
+
+std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options,
+                                const Descriptor* report) {
   // That is how the kernel names a program whose file has been replaced.
   const std::string own = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<std::string> words{std::string(absl::StripSuffix(own, " (deleted)")),
@@ -305,11 +320,15 @@ std::optional<pid_t> start_node(const Config& config, const std::vector<std::str
   pid_t started = 0;
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  if (report != nullptr) posix_spawn_file_actions_adddup2(&actions, report->get(), kReportDescriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kReportDescriptor + (report != nullptr ? 1 : 0));
   const int error = posix_spawn(&started, arguments.front(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   if (error == 0) return started;
-  spdlog::error("cannot start {}: {}", words.front(), std::generic_category().message(error));
+  const std::string why =
+      fmt::format("cannot start {}: {}", words.front(), std::generic_category().message(error));
+  spdlog::error("{}", why);
+  if (report != nullptr) report_failure(why, report->get());
   return std::nullopt;
 }
 

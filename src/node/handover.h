@@ -10,6 +10,7 @@
 
 #include "control/announce.h"
 #include "control/config/config.h"
+#include "control/control_plane.h"
 #include "io/inheritance.h"
 #include "io/parcel_line.h"
 #include "io/poller.h"
@@ -31,7 +32,8 @@ class Predecessor {
   void check_line() const;
   // `load` takes each slice, and returns whether it was the last. `known` tells how far this process has read
   // in etcd. When it returns, the node is this process.
-  void take_over(absl::FunctionRef<Revision()> known, absl::FunctionRef<bool(Archive&)> load) const;
+  void take_over(ControlPlane& control, absl::FunctionRef<Revision()> known,
+                 absl::FunctionRef<bool(Archive&)> load) const;
 
  private:
   Parcel await() const;
@@ -55,7 +57,7 @@ class Succession {
   };
 
   // A forwarder's `announcer` keeps its route while it waits for the successor's last word.
-  Succession(const Config& config, Inheritance& inheritance, Estate& estate, Announcer* announcer);
+  Succession(ControlPlane& control, Inheritance& inheritance, Estate& estate, Announcer* announcer);
 
   // Readable when serve() has something to do.
   int fd() const { return poller_.fd(); }
@@ -78,6 +80,7 @@ class Succession {
   void keep_route() const;
   void hang_up(std::string_view why);
 
+  ControlPlane& control_;
   const Inheritance& inheritance_;
   Estate& estate_;
   Announcer* announcer_;
@@ -95,8 +98,10 @@ class Succession {
 void compare_faults(Archive& archive, std::string_view fault);
 
 // Starts the program that is now installed where this one was, to take over from this process.
-void start_successor(const Config& config);
-// Runs the installed program with the same role and file. A failure is logged.
-std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options);
+void start_successor(ControlPlane& control);
+// Runs the installed program with the same role and file. A failure is logged, and written to `report`,
+// which the program gets as its kReportDescriptor.
+std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options,
+                                const Descriptor* report = nullptr);
 
 }  // namespace ff

@@ -14,6 +14,10 @@ void defer_signals();
 // The process goes on as a child of the supervisor. Call it before any thread is started.
 void leave_parent();
 
+// A successor that a node has started tells it there why it has failed.
+constexpr int kReportDescriptor = 3;
+void report_failure(std::string_view why, int to = kReportDescriptor);
+
 // On SIGTERM it withdraws its route, and returns when its players have moved.
 void run_forwarder(const Config& config, Start start);
 

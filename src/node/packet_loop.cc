@@ -78,7 +78,7 @@ bool PacketLoop::take_signals(ControlPlane& control) const {
   bool stop = false;
   while (const std::optional<int> signal = signals_.take()) {
     if (signal == SIGHUP) control.reload();
-    if (signal == SIGUSR2) start_successor(control.config());
+    if (signal == SIGUSR2) start_successor(control);
     stop = stop || signal == SIGTERM || signal == SIGINT;
   }
   return stop;
@@ -118,7 +118,7 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control,
 }
 
 PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* announcer) {
-  Succession succession(control.config(), inheritance_, node, announcer);
+  Succession succession(control, inheritance_, node, announcer);
   Pollers pollers;
   for (Poller* poller : {&pollers.idle, &pollers.resting}) {
     poller->watch(succession.fd(), kSuccessor);

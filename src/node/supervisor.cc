@@ -66,7 +66,7 @@ class Supervisor {
 
   void start() {
     start_at_ = clock_now() + kBetweenStarts;
-    std::vector<std::string> options;
+    std::vector<std::string> options{"--supervised"};
     if (is_table_in_use()) options.emplace_back("--take-over");
     if (const std::optional<pid_t> agent = start_node(config_, options)) agents_.insert(*agent);
   }

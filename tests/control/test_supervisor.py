@@ -81,3 +81,8 @@ def test_a_file_that_the_handover_refuses_ends_it(supervised: Fabric) -> None:
     supervise(supervised, "new")
     assert supervised.processes["new"].wait(60) == 2
     assert "differs from the running node's" in supervised.log("new")
+
+
+def test_the_handover_command_leaves_its_agent_to_it(supervised: Fabric) -> None:
+    eventually(lambda: supervised.status(AGENT))
+    assert "runs under --supervise" in flowfabric("handover", supervised.file(AGENT), status=1)

@@ -32,9 +32,11 @@ AdminResponse ready_response(const json& status) {
              : AdminResponse{503, "not ready\n" + status["why_not_ready"].get<std::string>() + "\n"};
 }
 
-AdminResponse server_id_response(const json& status, const std::string& name) {
+AdminResponse server_id_response(const json& status, const std::string& name,
+                                 const std::set<std::string>& hidden_services) {
   std::set<std::string> ids;  // After a rename, two backends may stand for one server.
   for (const json& backend : status["backends"]) {
+    if (hidden_services.contains(backend["service"])) continue;
     if (backend.contains("server_id") && (name.empty() || backend["name"] == name))
       ids.insert(backend["server_id"].get<std::string>());
   }
@@ -54,6 +56,7 @@ Admin::Admin(Background& background, const Config& config, const Endpoint& addre
       reload_(std::move(reload)),
       claims_(std::move(claims)),
       copy_(std::move(copy)),
+      handovers_(background, config),
       timer_(background.io()),
       server_(background, address, config, std::bind_front(&Admin::route, this)) {
   look_for_events();
@@ -146,6 +149,19 @@ void Admin::serve_endings(const AdminRequest& request, AdminServer::Reply reply)
   });
 }
 
+void Admin::serve_server_id(const AdminRequest& request, AdminServer::Reply reply) {
+  ask([this, request, reply = std::move(reply)](const Inspector& inspector) {
+    const ControlStatus control = inspector.control();
+    std::set<std::string> hidden;
+    for (const Service& service : control.config->settings.services) {
+      if (!request.may_touch(service)) hidden.insert(service.name);
+    }
+    with_status([reply, hidden, name = std::map(request.query)["backend"]](const json& status) {
+      reply(server_id_response(status, name, hidden));
+    });
+  });
+}
+
 void Admin::serve_busiest(AdminServer::Reply reply) {
   ask([this, reply = std::move(reply)](const Inspector& inspector) {
     background_.post([reply, sample = inspector.sample()] { reply(json_response(busiest_json(sample))); });
@@ -166,20 +182,21 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   } else if (request.path == "/busiest" && claims_) {
     serve_busiest(std::move(reply));
   } else if (request.path == "/server-id" && claims_) {
-    with_status([reply = std::move(reply), name = std::map(request.query)["backend"]](const json& status) {
-      reply(server_id_response(status, name));
-    });
+    serve_server_id(request, std::move(reply));
   } else if (request.path == "/endings") {
     serve_endings(request, std::move(reply));
   } else if ((request.is_about_claims() || request.path == "/claims") && claims_) {
     claims_(request, std::move(reply));
   } else if (request.path == kCopyPath && request.is_signed && copy_) {
     reply({200, copy_(request.query.contains("all")).to_text(), "application/json"});
+  } else if (request.path == "/handover") {
+    reply(handovers_.serve(request));
   } else if (request.path == "/reload" && request.post) {
     serve_reload(request, reply);
   } else {
     reply({404,
-           "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload; an "
+           "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload and "
+           "/handover; an "
            "agent's also GET /busiest, /claims and /server-id, and POST /claim and /release.\n"});
   }
 }

@@ -7,6 +7,7 @@
 
 #include "control/admin/endings.h"
 #include "control/admin/event_log.h"
+#include "control/admin/handover_watch.h"
 #include "control/admin/node_status.h"
 #include "control/admin/server.h"
 
@@ -32,6 +33,7 @@ class Admin {
   void answer(const Inspector& inspector);
   // On the background thread.
   void set_keys(const std::vector<ClusterKey>& keys) { server_.set_keys(keys); }
+  HandoverWatch& handovers() { return handovers_; }
 
  private:
   using Question = std::function<void(const Inspector&)>;
@@ -41,6 +43,7 @@ class Admin {
   void route(const AdminRequest& request, AdminServer::Reply reply);
   void serve_flow(const AdminRequest& request, AdminServer::Reply reply);
   void serve_endings(const AdminRequest& request, AdminServer::Reply reply);
+  void serve_server_id(const AdminRequest& request, AdminServer::Reply reply);
   void serve_busiest(AdminServer::Reply reply);
   void serve_reload(const AdminRequest& request, const AdminServer::Reply& reply);
   void look_for_events();
@@ -51,6 +54,7 @@ class Admin {
   std::function<std::string()> reload_;
   AdminServer::Handler claims_;  // Only an agent has one.
   std::function<CopyReport(bool)> copy_;
+  HandoverWatch handovers_;
   EventLog events_;
   HostNames host_names_;
   boost::asio::steady_timer timer_;

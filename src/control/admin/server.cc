@@ -128,13 +128,17 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
       return true;
     const std::string offered = token_of(request);
     const auto is_offered = [&](const std::string& token) { return is_same_secret(token, offered); };
+    const std::string service = service_in_token(offered);
     AdminRequest target = read_target(request);
     const std::string& owner = target.query["owner"];
     return std::ranges::any_of(keys, [&](const ClusterKey& key) {
       if (is_offered(change_token(key))) return true;
       if (!target.post && is_offered(read_token(key))) return true;
-      return is_for_game_servers(target) &&
-             (is_offered(claim_token(key)) || (!owner.empty() && is_offered(owners_token(key, owner))));
+      if (!is_for_game_servers(target)) return false;
+      if (!service.empty())
+        return is_offered(services_token(key, service, "")) ||
+               is_offered(services_token(key, service, owner));
+      return is_offered(claim_token(key)) || (!owner.empty() && is_offered(owners_token(key, owner)));
     });
   }
 
@@ -195,6 +199,7 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
         std::make_shared<Pending>(asio::steady_timer(acceptor.get_executor(), kAnswerPatience));
     AdminRequest target = read_target(request);
     target.is_signed = is_signed;
+    target.only_service = service_in_token(token_of(request));
     handler(target, [pending](AdminResponse response) {
       pending->response = std::move(response);
       pending->timer.cancel();

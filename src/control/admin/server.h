@@ -14,9 +14,15 @@ struct AdminRequest {
   bool post = false;
   std::string path;
   std::map<std::string, std::string> query;
-  bool is_signed = false;  // By a command that has the key.
+  bool is_signed = false;      // By a command that has the key.
+  std::string only_service{};  // Its token is good for no other.
 
   bool is_about_claims() const { return post && (path == "/claim" || path == "/release"); }
+  // A renamed service keeps its tokens, as it does its claims.
+  bool may_touch(const Service& service) const {
+    return only_service.empty() || service.name == only_service ||
+           std::ranges::count(service.former_names, only_service) > 0;
+  }
 };
 
 struct AdminResponse {

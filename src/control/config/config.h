@@ -143,7 +143,8 @@ struct Config {
   uint16_t threads = 1;
 
   AgentConfig agent;
-  bool follows_pods = false;  // From --kubernetes, not from the file.
+  bool follows_pods = false;   // From --kubernetes, not from the file.
+  bool is_supervised = false;  // By `agent --supervise`.
   std::vector<BackendConfig> backends;
 };
 

@@ -146,6 +146,16 @@ std::string owners_token(const ClusterKey& key, const std::string& owner) {
   return derive("flowfabric claim token of " + owner, key, 16);
 }
 
+// No name has a colon.
+std::string services_token(const ClusterKey& key, const std::string& service, const std::string& owner) {
+  return service + '.' + derive("flowfabric claim token for " + service + ':' + owner, key, 16);
+}
+
+std::string service_in_token(std::string_view token) {
+  const size_t end = token.rfind('.');
+  return std::string(end == std::string_view::npos ? "" : token.substr(0, end));
+}
+
 std::string change_token(const ClusterKey& key) { return derive("flowfabric change token", key, 16); }
 
 }  // namespace ff

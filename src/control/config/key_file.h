@@ -47,6 +47,9 @@ std::string seed_fingerprint(const Keys& keys);
 std::string read_token(const ClusterKey& key);
 std::string claim_token(const ClusterKey& key);  // For game servers. It only claims and releases ports.
 std::string owners_token(const ClusterKey& key, const std::string& owner);  // Likewise, only as that owner.
+// Likewise, only for that service, and as that owner if there is one. It begins with the service's name.
+std::string services_token(const ClusterKey& key, const std::string& service, const std::string& owner);
+std::string service_in_token(std::string_view token);  // Empty for the other kinds.
 std::string change_token(const ClusterKey& key);
 
 }  // namespace ff

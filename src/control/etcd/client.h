@@ -29,6 +29,8 @@ class Txn {
   // One at most.
   Txn& read_a_name_written_since(const std::string& prefix, EtcdRevision revision);
 
+  // Its writes are no change that the client's log should have.
+  Txn& unlogged();
   // Marks a read of many keys, which even a healthy member takes a while over.
   Txn& large();
   // The reads need only a member that has a leader, and may be out of date.
@@ -40,6 +42,7 @@ class Txn {
   bool needs_quorum() const { return needs_quorum_; }
   bool needs_leader() const { return needs_leader_; }
   bool puts() const { return puts_; }
+  bool is_logged() const { return is_logged_ && !writes_.empty(); }
   bool is_large() const { return large_; }
   std::string to_json() const;
 
@@ -48,6 +51,7 @@ class Txn {
   std::vector<nlohmann::json> writes_;
   std::vector<nlohmann::json> reads_;
   bool puts_ = false;
+  bool is_logged_ = true;
   bool large_ = false;
   bool needs_quorum_ = true;
   bool needs_leader_ = true;
@@ -97,6 +101,9 @@ class Client {
   bool has_heard_too_few() const { return cluster_ && !has_one_endpoint() && cluster_->is_a_guess(); }
   // The revision of the last transaction that has put a key.
   EtcdRevision last_put() const { return last_put_; }
+  // The next transaction that writes also puts this key.
+  void log_next_write(Entry entry) { log_entry_ = std::move(entry); }
+  bool has_logged() const { return has_logged_; }
   // Only after check_cluster().
   const ClusterCheck& checked() const { return *cluster_; }
   void expect_cluster(const std::string& id) { cluster_->expect(id); }
@@ -128,6 +135,8 @@ class Client {
   std::map<size_t, std::chrono::steady_clock::time_point> left_alone_until_;  // By endpoint.
   Duration answer_time_{};
   EtcdRevision last_put_ = EtcdRevision::kNone;
+  std::optional<Entry> log_entry_;
+  bool has_logged_ = false;
 };
 
 }  // namespace ff::etcd

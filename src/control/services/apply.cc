@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "control/operate/change_log.h"
 #include "control/registry/mirror.h"
 #include "fabric/base/timing.h"
 #include "io/clock.h"
@@ -110,6 +111,27 @@ std::optional<size_t> continued_by(const Service& service, const ServiceList& wa
   return is_renamed ? std::optional(met[0]) : std::nullopt;
 }
 
+// The services in force, with those that are named taken from `file`, or removed if it lacks them.
+ServiceList with_only(const std::set<std::string>& names, const ServiceList& file,
+                      const ServiceRecord& record) {
+  if (!record.is_applied())
+    throw Refused("refused: --only needs the other services in etcd, so apply a file with all of them once");
+  std::set<std::string> unknown = names;
+  std::string text;
+  for (const ServiceList* list : {&record.in_force, &file}) {
+    for (size_t at = 0; at < list->services.size(); ++at) {
+      if (list->tables[at].empty()) continue;
+      const std::string& name = list->services[at].name;
+      unknown.erase(name);
+      if (names.contains(name) == (list == &file)) text += "[[service]]\n" + list->tables[at] + '\n';
+    }
+  }
+  if (!unknown.empty())
+    throw InputError(
+        fmt::format("--only: neither the file nor the fabric has a service {:?}", *unknown.begin()));
+  return read_service_file(text, "the services, with those of the others");
+}
+
 // One run of the command. Each write applies only if the record is still as this one has left it.
 class Application {
  public:
@@ -118,31 +140,40 @@ class Application {
     store_.client().check_cluster();
   }
 
-  AppliedServices run(const ServiceList& wanted) {
+  AppliedServices run(const ServiceList& file) {
     const etcd::Outcome stored = read(etcd::Txn().read_under_each(keys_.members()).large());
     const std::shared_ptr<const Membership> membership = Mirror(config_, stored).snapshot();
-    require_free_addresses(wanted, *membership, config_.etcd);
     const FabricRecord fabric = decode_fabric(stored.find(keys_.fabric()));
     store_.set_sites(fabric.sites);
     record_ = decode_services(stored.find(keys_.services()), Proposal::kNames);
+    const ServiceList wanted = options_.only.empty() ? file : with_only(options_.only, file, record_);
+    require_free_addresses(wanted, *membership, config_.etcd);
     const Earlier earlier = earlier_services(fabric, stored.find(keys_.services()));
     const bool may_run_out = earlier.services.size() + wanted.services.size() > kMaxServices;
     const ServiceList next =
         numbered(wanted, earlier.services, may_run_out ? in_use(*membership, earlier) : 0);
+    AppliedServices result = compare(earlier, wanted, next);
 
     if (next.services != record_.in_force.services) {
       const ServiceHarms harms(earlier.services, next.services);
       if (!options_.force) require_no_revival(earlier.services, next.services);
       spare_names_and_blocks(harms, next);
+      result.may_end_connections = options_.is_dry_run && harms.may_reach_hosts();
+      if (options_.is_dry_run) return result;
       propose(next, options_.force ? ProposalStep::kForcing : ProposalStep::kAsking);
       if (!options_.force && (!record_.is_applied() || harms.may_reach_hosts()))
         propose(next, ProposalStep::kClosing);
-      while (!put_into_force(fabric, earlier, spare_names_and_blocks(harms, next))) {
+      Change change = Change::of_this_command();
+      change.effect = result.summary();
+      const etcd::Entry logged = change.entry(keys_);
+      while (!put_into_force(fabric, earlier,
+                             spare_names_and_blocks(harms, next).put(logged.key, logged.value))) {
       }
+    } else if (options_.is_dry_run) {
+      return result;
     } else if (!record_.proposed.services.empty()) {
       withdraw();
     }
-    AppliedServices result = compare(earlier, wanted, next);
     const std::optional<std::string> objection = await_answer();
     result.all_nodes_have_them = objection && objection->empty();
     result.version = record_.version;
@@ -202,7 +233,7 @@ class Application {
   }
 
   [[noreturn]] void refuse(const std::string& objection) {
-    if (!record_.proposed.services.empty()) withdraw();
+    if (!options_.is_dry_run && !record_.proposed.services.empty()) withdraw();
     throw Refused("refused: " + objection);
   }
 
@@ -282,6 +313,15 @@ class Application {
 };
 
 }  // namespace
+
+std::string AppliedServices::summary() const {
+  std::vector<std::string> parts;
+  for (const auto& [verb, names] : {std::pair{"added", added}, {"changed", changed}, {"removed", removed}}) {
+    if (!names.empty()) parts.push_back(fmt::format("{} {}", verb, fmt::join(names, ", ")));
+  }
+  for (const auto& [from, to] : renamed) parts.push_back(fmt::format("renamed {} to {}", from, to));
+  return fmt::to_string(fmt::join(parts, "; "));
+}
 
 ServiceList read_service_file(std::string_view text, const std::string& name) {
   const TomlFile file(text, name);

@@ -16,7 +16,9 @@ ServiceList numbered(const ServiceList& wanted, const std::vector<Service>& befo
 
 struct ApplyOptions {
   bool force = false;
-  Duration patience{};  // For each of the nodes' answers.
+  Duration patience{};           // For each of the nodes' answers.
+  bool is_dry_run = false;       // It writes nothing, and so asks no host.
+  std::set<std::string> only{};  // If it has names, all other services stay as they are.
 };
 
 struct AppliedServices {
@@ -25,7 +27,11 @@ struct AppliedServices {
   std::vector<std::string> removed;
   std::map<std::string, std::string> renamed;  // The new names, by the old.
   bool all_nodes_have_them = false;
+  bool may_end_connections = false;  // After a dry run: the hosts would have to be asked.
   EtcdRevision version = EtcdRevision::kNone;
+
+  // Such as "added a, b; removed c". Empty if nothing differs.
+  std::string summary() const;
 };
 
 // Throws InputError or Refused, and the services in force are then as they were.
