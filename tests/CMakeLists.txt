@@ -5,7 +5,7 @@ set(pytest /usr/bin/python3 -B -m pytest -q)  # Debian's, which has python3-pyte
 # bursts, eight at once are too many for 32 virtual cores.
 set(fabric_cores 12)
 # A fabric in network namespaces has a few dozen players, and keeps one or two cores busy.
-set(namespace_cores 8)
+set(namespace_cores 6)
 # A drill in slow motion. It keeps about one core busy, and with fewer its clock waits.
 set(drill_cores 2)
 
