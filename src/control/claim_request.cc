@@ -166,7 +166,7 @@ Targets ClaimRequest::targets_of(ServicePort port) const {
 }
 
 std::string pid_namespace() {
-  struct stat facts {};
+  struct stat facts{};
   return stat("/proc/self/ns/pid", &facts) == 0 ? std::to_string(facts.st_ino) : "";
 }
 

@@ -135,8 +135,8 @@ ServiceList with_only(const std::set<std::string>& names, const ServiceList& fil
 // One run of the command. Each write applies only if the record is still as this one has left it.
 class Application {
  public:
-  Application(const Config& config, const ApplyOptions& options)
-      : config_(config), options_(options), store_(config, kCommandsEtcdPatience) {
+  Application(const Config& config, ApplyOptions options)
+      : config_(config), options_(std::move(options)), store_(config, kCommandsEtcdPatience) {
     store_.client().check_cluster();
   }
 
