@@ -184,6 +184,7 @@ Entries from before 0.5.0 use these names:
 - [The first upgrade, and replacing a dead machine](first-upgrade.md) (0.2.0)
 - [Messages that can be skipped, and are decoded once](framing.md) (0.5.0)
 - [Planned restarts](planned-restart.md) (0.1.0)
+- [A handover that says whether it worked, and outlasts a new counter](handover-by-name.md) (0.6.0)
 
 ### Membership and etcd
 
@@ -256,6 +257,7 @@ Entries from before 0.5.0 use these names:
 - [Ten of 20,000 seeds broke a promise with no known issue to blame](untraced-seeds.md) (0.5.1)
 - [The kernel's tests failed by chance](kernel-flakes.md) (0.5.1)
 - [One claim token could end every match](owners-token.md) (0.5.1)
+- [Keeping studios from each other's slips](studios.md) (0.6.0)
 
 ### Speed and memory
 
