@@ -109,7 +109,7 @@ def test_only_leaves_the_other_services_as_they_are(shared: Fabric) -> None:
         == "changed a\n"
     )
     assert fabric.ask("service", "show")["services"][-1] == before[-1]
-    assert "b" in apply(fabric, table("a", "20000-21000"), "--only", "a", status=2)
+    assert 'overlaps service "b"' in apply(fabric, table("a", "20000-21000"), "--only", "a", status=2)
     assert 'a service "c"' in apply(fabric, A, "--only", "c", status=2)
 
     def add(name: str, ports: str) -> None:
