@@ -256,6 +256,19 @@ std::vector<Division> divisions_around(int site, const Record& record) {
   return divisions;
 }
 
+// Its tuple is one, or its round was under way as a whole site fell silent. It waits like that host's
+// clients.
+bool may_be_a_silent_hosts(const Story& story, const Happening& fault, const Record& record) {
+  const Action action = fault.event.action;
+  if (story.previous_server != kNoServer && fault.at <= story.ended) {
+    const Server& last = record.server(story.previous_server);
+    if (last.died == fault.at || fault.stalls(last) || fault.cuts(story.last_site, last.site)) return true;
+  }
+  return (action == Action::kSiteDown || action == Action::kSiteIsolate || action == Action::kSitePause ||
+          action == Action::kPartition) &&
+         was_opening_at(fault.at, story.first_sent);
+}
+
 }  // namespace
 
 Duration usual_delay(const Story& story, const Record& record) {
@@ -315,6 +328,10 @@ Time answer_owed_from(const Story& story, const Record& record) {
     const size_t counts = try_that_counts(tries, division, story.previous_server != kNoServer);
     if (counts > 0)
       owed = std::max(owed, counts < tries.size() ? tries[counts].at - story.client_rtt / 2 : division.until);
+  }
+  for (const Happening& fault : record.faults()) {
+    if (record.grace() > Duration{} && may_be_a_silent_hosts(story, fault, record))
+      owed = std::max(owed, std::min(fault.end, fault.at + record.grace()));
   }
   return owed;
 }

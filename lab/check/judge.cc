@@ -323,8 +323,8 @@ void Judge::judge_doomed(const Story& story, Time died, const Record& record) {
   }
   if (story.ending == Ending::kHung) {
     charge(Count::kBlackholed, std::nullopt, story, record, {Symptom::kBlackholed});
-  } else if (story.ended - died > kMostAnswerTime) {
-    charge(Count::kBlackholed, excuse_reset(story, died, record), story, record,
+  } else if (story.ended - died > record.grace() + kMostAnswerTime) {
+    charge(Count::kBlackholed, excuse_reset(story, died + record.grace(), record), story, record,
            {.symptom = Symptom::kBlackholed, .waits = {{died, story.ended}}});
   }
 }

@@ -82,6 +82,7 @@ Record::Record(const Topology& topology)
       forwarders_(topology.forwarders_per_site),
       max_flows_(topology.max_flows_per_forwarder > 0 ? topology.max_flows_per_forwarder
                                                       : Settings{}.max_flows),
+      grace_(from_ms(topology.reset_after_ms - Topology{}.reset_after_ms)),
       jitter_(from_ms(topology.jitter_ms)),
       loss_(topology.loss) {
   for (const std::vector<double>& row : topology.site_rtt_ms) {

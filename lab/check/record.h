@@ -79,6 +79,8 @@ class Record {
   // The happenings that are faults, not an operator's orderly changes.
   const std::vector<Happening>& faults() const { return faults_; }
   Duration one_way(int from, int to) const { return one_way_[(from * sites_) + to]; }
+  // By which the service's `reset_after_ms` puts every reset off.
+  Duration grace() const { return grace_; }
   Duration jitter() const { return jitter_; }
   Duration longest_one_way() const { return longest_one_way_; }
 
@@ -125,6 +127,7 @@ class Record {
   int founders_;
   std::vector<int> forwarders_;
   uint64_t max_flows_;
+  Duration grace_;
   Duration jitter_;
   double loss_;
   std::vector<Duration> one_way_;

@@ -15,7 +15,7 @@ constexpr Duration kLookBack = 20s;  // Bounds the work in a long drill.
 
 // The last stay has no end, since a client is followed for a second after its reset.
 Journey journey_of(const Story& story, const Record& record) {
-  Journey journey{.without_path = record.without_path(story.server, story.ended - kLookBack),
+  Journey journey{.without_path = record.without_path(story.server, story.ended - kLookBack - record.grace()),
                   .longest_trip = record.longest_one_way(),
                   .is_udp = story.is_udp};
   Time since = story.established;
@@ -79,7 +79,8 @@ ResetCause cause_of_reset(const Story& story, const Record& record) {
     }
   }
   if (story.is_udp && !was_out_of_a_majoritys_reach(story, record)) return {std::nullopt, began};
-  return {ground_for_reset(journey, {story.established, kLongOutage}, story.ended), began};
+  return {ground_for_reset(journey, {story.established, kLongOutage, {}, record.grace()}, story.ended),
+          began};
 }
 
 }  // namespace ff::lab

@@ -63,8 +63,9 @@ void note_path(Story& story, Path path, const Record& record, Time now,
   Crossing& crossing = crossings_of(story).back();
   crossing.last_seen = now;
   if (story.established == kNever) return;
-  crossing.since = std::max(crossing.since, story.established);
-  const Time noticeable = *outage + record.one_way(record.server(story.server).site, path.ingress);
+  crossing.since = std::max({crossing.since, story.established, *outage + record.grace()});
+  const Time noticeable =
+      *outage + record.grace() + record.one_way(record.server(story.server).site, path.ingress);
   if (!story.is_udp) return crossing.due.note_segment(noticeable, crossing.since, now, unmarked_ack);
   if (record.is_lost_to_most(story.server, path.ingress, now))
     crossing.due.note_datagram(noticeable, crossing.since, now);

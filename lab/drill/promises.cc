@@ -65,7 +65,7 @@ std::array<Promise, 4> promises_of(const Json& report) {
             fmt::format("Every packet of {:.0f} connections was checked.", at("/connections/opened"))},
            {"3. The rest are reset",
             spread_of(report, "/reset_ms"),
-            to_ms(kMostAnswerTime),
+            at("/reset_after_ms") + to_ms(kMostAnswerTime - 1s),
             " ms",
             {{"blackholed", at("/violations/blackholed")}},
             remark("/connections/reset", "were reset", "reset"),

@@ -203,6 +203,7 @@ Json make_report(const Scenario& scenario, const Outcome& outcome, const Measure
   const std::string why_void = misrouted ? "" : void_reason(outcome, measurements);
 
   Json report{{"name", scenario.name}, {"seed", scenario.seed}, {"duration_ms", scenario.duration_ms}};
+  report["reset_after_ms"] = scenario.topology.reset_after_ms;
   report["verdict"] = count_excused(figures) > 0 ? "excused" : "held";
   if (!is_right || !as_expected) report["verdict"] = "broken";
   if (!why_void.empty()) report.update({{"verdict", "void"}, {"void_reason", why_void}});

@@ -80,6 +80,8 @@ toml::table node_file(const Topology& topology, const Layout& layout, const Node
   if (topology.address_affinity) service.insert("affinity", "address");
   if (!topology.udp_goodbye.empty()) service.insert("udp_goodbye", topology.udp_goodbye);
   if (topology.udp_timeout_ms > 0) service.insert("udp_timeout_ms", topology.udp_timeout_ms);
+  if (topology.reset_after_ms != Topology{}.reset_after_ms)
+    service.insert("reset_after_ms", topology.reset_after_ms);
   toml::table file{
       {"sites", std::move(sites)},
       {"key_file", kKeyFile},

@@ -111,6 +111,19 @@ bool was_unheard(const Journey& journey, OutageRule rule, Time reset_at) {
   return std::ranges::any_of(long_ones(lost_to(journey, lost_by), rule), is_due);
 }
 
+// The grace is the host's, so it runs while the client is elsewhere too.
+Journey after_grace(Journey journey, const OutageRule& rule, Time reset_at) {
+  if (rule.grace == Duration{}) return journey;
+  const auto shorten = [&](Spans& spans) {
+    spans = joined(std::move(spans), rule.longest_lull);
+    for (Span& span : spans) span.from += rule.grace;
+    std::erase_if(spans, [&](const Span& span) { return span.from >= std::min(span.to, reset_at); });
+  };
+  std::ranges::for_each(journey.without_path, shorten);
+  shorten(journey.without_exit);
+  return journey;
+}
+
 }  // namespace
 
 Spans own_outages(const Journey& journey) {
@@ -124,7 +137,8 @@ Spans own_outages(const Journey& journey) {
   return joined(std::move(found), {});
 }
 
-std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at) {
+std::optional<Ground> ground_for_reset(const Journey& whole, const OutageRule& rule, Time reset_at) {
+  const Journey journey = after_grace(whole, rule, reset_at);
   const auto is_then = [&](const Span& outage) { return allows(outage, reset_at); };
   if (std::ranges::any_of(long_ones(journey.is_udp ? journey.without_exit : own_outages(journey), rule),
                           is_then))

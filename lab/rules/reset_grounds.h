@@ -58,6 +58,7 @@ struct OutageRule {
   Time counts_from;         // An outage is timed from here at the earliest.
   Duration shortest{};      // A shorter one allows no reset.
   Duration longest_lull{};  // A path that is back for no longer than this does not end an outage.
+  Duration grace{};         // The service's. So much of each outage's start does not count.
 };
 
 std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at);

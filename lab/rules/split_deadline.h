@@ -16,6 +16,11 @@ inline constexpr Duration kPerfectReset = 1100ms;
 
 inline constexpr Duration kMostAnswerTime = 2s;  // For a reset, an acceptance or a refusal.
 
+// With a grace, a UDP flow's refusal waits if its host may have answered it just before a silence.
+inline bool was_opening_at(Time silence, Time first_sent) {
+  return first_sent > silence - 850ms && first_sent < silence + 100ms;
+}
+
 // One that has moved, or was quiet until a perfect fabric would have reset it, is timed from its first
 // packet.
 inline Time cut_off_since(Time split_at, Time first_packet, bool has_moved) {

@@ -130,6 +130,7 @@ Topology read_topology(const TomlValue& table) {
     table["mapped_wrongly"].fail("it needs network_map = true, and two sites");
   t.address_affinity = table["affinity"].choice({"flow", "address"}, 0) == 1;
   t.udp_timeout_ms = static_cast<int>(table["udp_timeout_ms"].integer(1000, 140000, 0));
+  t.reset_after_ms = static_cast<int>(table["reset_after_ms"].integer(1000, 30000, t.reset_after_ms));
   t.udp_goodbye = table["udp_goodbye"].text("");
   if (t.udp_goodbye.size() > kMaxGoodbyeBytes)
     table["udp_goodbye"].fail(fmt::format("expected {} bytes at most", kMaxGoodbyeBytes));

@@ -38,6 +38,7 @@ struct Topology {
   uint64_t max_flows_per_forwarder = 0;  // 0: the product's default.
   std::string udp_goodbye;
   int udp_timeout_ms = 0;
+  int reset_after_ms = 1000;
   bool nearest = false;
   bool address_affinity = false;
   int copies = 0;  // 0: the product's default.

@@ -24,6 +24,11 @@ bool resends_into_a_lag(const Connection& connection, const Incident& incident) 
          incident.lag_from < tries[0].at + kMostAnswerTime;
 }
 
+bool may_be_a_silent_hosts(const Connection& connection, const Incident& incident) {
+  return connection.previous != nullptr || was_opening_at(incident.at, connection.first_sent) ||
+         (incident.began <= incident.at && was_opening_at(incident.began, connection.first_sent));
+}
+
 Time sent_at(const Plan& plan, const Connection& connection, size_t try_number) {
   const Arrival& arrival = connection.arrivals[try_number];
   return arrival.at - path_delay(plan, connection, arrival.site);
@@ -55,6 +60,8 @@ void check_answer(const World& world, const Connection& connection, const Incide
   const bool is_udp = !connection.flow.is_tcp();
   if (is_udp && incident.division)
     owed = std::max(owed, owed_beside(*incident.division, world, connection, answered));
+  if (is_udp && plan.grace() > Duration{} && may_be_a_silent_hosts(connection, incident))
+    owed = std::max(owed, incident.at + plan.grace());
   if (answered - owed <= kMostAnswerTime) return;
   const bool is_known = is_udp && resends_into_a_lag(connection, incident) &&
                         answered - connection.first_sent <= kMostAnswerTime + kLookup;

@@ -27,10 +27,11 @@ void check_delay(const World& world, const Connection& connection) {
   }
 }
 
-void check_reset(const Connection& connection, const Incident& incident, Time now) {
+void check_reset(const World& world, const Connection& connection, const Incident& incident) {
   if (!connection.server->died) return;
-  const Duration wait = connection.ended.value_or(now) - std::max(*connection.server->died, incident.at);
-  if (wait > kDeadline) {
+  const Duration wait =
+      connection.ended.value_or(world.now()) - std::max(*connection.server->died, incident.at);
+  if (wait > world.plan.grace() + kDeadline) {
     throw Violation(Breach::kLateReset, fmt::format("{} outlived {} by {} ms", connection.name(),
                                                     connection.server->name, wait / 1ms));
   }
@@ -77,7 +78,7 @@ void check_crowd(World& world, const Incident& incident, Time until) {
     world.findings.check([&] { check_calm(world.outages, connection, incident); });
     if (!connection.established) continue;
     world.findings.check([&] { check_delay(world, connection); });
-    world.findings.check([&] { check_reset(connection, incident, world.now()); });
+    world.findings.check([&] { check_reset(world, connection, incident); });
     if (!incident.side.empty())
       world.findings.check([&] { check_split(world.plan, connection, incident, world.now()); });
   }

@@ -46,9 +46,9 @@ Journey journey_of(const Plan& plan, const Outages& outages, const Connection& c
 std::optional<Ground> ground_for_reset(const Plan& plan, const Outages& outages, const Connection& connection,
                                        Time reset_at, Time now) {
   // A client on a rough network may hear of its acceptance long after the fact.
-  const OutageRule rule = plan.rough()
-                              ? OutageRule{connection.first_sent, kLongOutage - kHeartbeats, kHeartbeats}
-                              : OutageRule{*connection.established, kLongOutage, kHeartbeats};
+  const OutageRule rule =
+      plan.rough() ? OutageRule{connection.first_sent, kLongOutage - kHeartbeats, kHeartbeats, plan.grace()}
+                   : OutageRule{*connection.established, kLongOutage, kHeartbeats, plan.grace()};
   return lab::ground_for_reset(journey_of(plan, outages, connection, now), rule, reset_at);
 }
 

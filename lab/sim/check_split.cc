@@ -38,7 +38,7 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
     if (arrival.at < incident.at) site = arrival.site;
     if (arrival.at < std::max(incident.at, *connection.established)) continue;
     // The last heartbeats are still on their way when the cut begins.
-    const Time noticeable = incident.at + plan.delay(connection.server->site, arrival.site);
+    const Time noticeable = incident.at + plan.grace() + plan.delay(connection.server->site, arrival.site);
     const bool is_across = crosses(connection, incident, arrival);
     // A site cannot tell whether a newcomer was cut off at its last site too.
     if (std::exchange(site, arrival.site) != arrival.site || !is_across) {
@@ -49,7 +49,8 @@ void check_reset_in_time(const Plan& plan, const Connection& connection, const I
     }
     if (!is_across) continue;
     if (since == Time::max())
-      since = std::max(cut_off_since(incident.at, arrival.at, moved), *connection.established);
+      since = std::max({cut_off_since(incident.at, arrival.at, moved), *connection.established,
+                        incident.at + plan.grace()});
     due.note_segment(noticeable, since, arrival.at, arrival.unmarked_ack);
   }
   judge(now);

@@ -40,10 +40,10 @@ void check_delay(const World& world, const Connection& connection, const Inciden
   }
 }
 
-void check_reset_in_time(const Connection& connection, const Incident& incident, Time now) {
+void check_reset_in_time(const World& world, const Connection& connection, const Incident& incident) {
   if (!connection.established || !lost_its_server(connection)) return;
-  const Duration wait = connection.ended.value_or(now) - *connection.server->died;
-  if (wait > kResetDeadline + stranded_for(connection, incident)) {
+  const Duration wait = connection.ended.value_or(world.now()) - *connection.server->died;
+  if (wait > world.plan.grace() + kResetDeadline + stranded_for(connection, incident)) {
     throw Violation(Breach::kLateReset, fmt::format("{} outlived {} by {} ms", connection.name(),
                                                     connection.server->name, wait / 1ms));
   }
@@ -102,7 +102,7 @@ void check_timing(World& world, const Incident& incident, Time until) {
       continue;
     }
     world.findings.check([&] { check_delay(world, connection, incident); });
-    world.findings.check([&] { check_reset_in_time(connection, incident, world.now()); });
+    world.findings.check([&] { check_reset_in_time(world, connection, incident); });
   }
 }
 

@@ -113,6 +113,8 @@ local MESSAGES = {
   { "Reprieve", "asked roll:RollCall sites" },
   { "Parcel", "from to sequence urgent messages:messages" },
   { "Receipt", "flush is_answer" },
+  { "GetSilentHosts", "" },
+  { "SilentHost", "host trouble_ms" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }

@@ -39,6 +39,10 @@ struct Service {
   // value lets an old session reach another server. Set it if clients keep their port: see
   // journal/udp-games.md and journal/fixed-ports.md.
   std::optional<Duration> udp_timeout;
+  // A silent host's clients wait so much longer for their reset: `reset_after_ms`, less the usual second.
+  // With 9 s a host's cut of 8 s resets nobody. It is off since a dead host's players hang for as long. Set
+  // it if a match is worth more than that wait: see journal/longer-grace.md.
+  Duration grace{};
   // kNearest cut the median wait at connect from 272 to 197 ms between far sites. It is off since a site's
   // loss then resets all of that site's players, of whom 422 of 505 otherwise went on. Choose it if latency
   // matters more: see journal/choosing-the-server.md.

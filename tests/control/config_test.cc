@@ -185,6 +185,17 @@ TEST_F(ConfigTest, InitWritesNoUdpTimeOutAndNoWarningAsksForOne) {
   EXPECT_THAT(warnings_about(config), testing::IsEmpty());
 }
 
+TEST_F(ConfigTest, AServiceMayPutItsResetsOffForUpToHalfAMinute) {
+  const std::string text = read_small_file(write_starter(folder / "new", {}).at(1));
+  const auto with = [&](const std::string& value) {
+    return parse(replaced(text, R"(["7777"])", "[7777]\nreset_after_ms = " + value)).settings.services.at(0);
+  };
+  EXPECT_EQ(with("1000"), parse(text).settings.services.at(0));
+  EXPECT_EQ(with("30000").grace, 29s);
+  for (const char* bad : {"999", "30001", "-1", "\"10s\"", "1.5"})
+    EXPECT_THAT(complaint([&] { with(bad); }), HasSubstr("reset_after_ms")) << bad;
+}
+
 TEST_F(ConfigTest, RefusesAServiceWithOneOfItsAgentsPorts) {
   Starter starter{.etcd = {"http://127.0.0.1:2379"}};
   for (const char* name : {"a", "b", "c"})

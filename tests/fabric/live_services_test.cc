@@ -249,6 +249,7 @@ constexpr std::array kFieldChanges = std::to_array<FieldChange>({
     {"MovedPort", move_port, true, false, true},
     {"MovedPortWithNoTarget", move_port, false, false, true, false},
     {"Goodbye", [](Service& game, Service&) { game.udp_goodbye = {1}; }},
+    {"Grace", [](Service& game, Service&) { game.grace = 9s; }},
     {"Timeout", [](Service& game, Service&) { game.udp_timeout = 10s; }},
     {"Placement", [](Service& game, Service&) { game.placement = Placement::kClaimed; }},
     {"Affinity", [](Service& game, Service&) { game.affinity = Affinity::kAddress; }},

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "control/config/config.h"
+#include "fabric/base/timing.h"
 
 namespace ff {
 namespace {
@@ -45,6 +46,8 @@ ServiceTerms terms_of(const Service& service) {
   if (!service.udp_goodbye.empty())
     terms["udp_goodbye"] = fmt::format("{:#04x}", fmt::join(service.udp_goodbye, ", "));
   if (service.udp_timeout) terms["udp_timeout_ms"] = fmt::to_string(*service.udp_timeout / 1ms);
+  if (service.grace > Duration{})
+    terms["reset_after_ms"] = fmt::to_string((kOutageAllowed + service.grace) / 1ms);
   if (service.placement == Placement::kNearest) terms["placement"] = "nearest";
   if (service.placement == Placement::kClaimed) terms["placement"] = "claimed";
   if (service.affinity == Affinity::kAddress) terms["affinity"] = "address";

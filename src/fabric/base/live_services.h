@@ -3,6 +3,8 @@
 // see membership/service_change.h.
 #pragma once
 
+#include <set>
+
 #include "fabric/base/clocks.h"
 #include "fabric/base/settings.h"
 #include "fabric/base/timing.h"
@@ -37,6 +39,12 @@ class LiveServices {
   std::optional<ServiceId> find(const Flow& flow) const { return in_force_.find(flow); }
   // The datagrams of some service name their servers.
   bool have_ids() const { return have_ids_; }
+  // Those of the services and none, each once and the longest last.
+  const std::vector<Duration>& graces() const { return graces_; }
+  Duration grace_of(const Flow& flow) const {
+    const std::optional<ServiceId> service = graces_.size() > 1 ? find(flow) : std::nullopt;
+    return service ? settings_.services[*service].grace : Duration{};
+  }
   bool has_address(const IpAddress& address) const { return in_force_.has(address); }
   // The flow is of no service here, but a node that has read further in etcd may have opened it.
   bool may_be_served_elsewhere(const Flow& flow) const {
@@ -91,6 +99,9 @@ class LiveServices {
     may_end_connections_ = harms_ && change().step != ProposalStep::kForcing && harms_->may_reach_hosts();
     have_ids_ =
         std::ranges::any_of(settings_.services, [](const Service& one) { return one.id_place.length != 0; });
+    std::set<Duration> graces{Duration{}};
+    for (const Service& service : settings_.services) graces.insert(service.grace);
+    graces_.assign(graces.begin(), graces.end());
     objection_.reset();
     set_at_ = clocks_.awake();
   }
@@ -102,6 +113,7 @@ class LiveServices {
   std::optional<ServiceHarms> harms_;  // Of the proposal.
   Host host_;
   bool have_ids_ = false;
+  std::vector<Duration> graces_;
   uint32_t lists_ = 0;
   Time set_at_{};
   bool may_end_connections_ = false;  // The proposal may, without the operator's consent.

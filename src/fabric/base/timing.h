@@ -12,7 +12,8 @@ namespace ff {
 constexpr Duration kOutageAllowed = 1s;  // A connection outlives any outage up to this long.
 constexpr Duration kAnswerDue = 2s;      // From a fault to the reset, and from a first packet to its answer.
 constexpr Duration kStallAllowed = 5s;   // Or this long, if only the agent is silent and its machine answers.
-constexpr Duration kStalledResetDue = 7s;  // From the start of such a silence to the reset.
+constexpr Duration kStalledResetDue = 7s;        // From the start of such a silence to the reset.
+constexpr Duration kLongestOutageAllowed = 30s;  // A service may choose one up to this: see lookup/grace.h.
 
 // Assumptions about clients, routers and links.
 constexpr Duration kLinger = 15s;                // A packet reaches an ingress within this.

@@ -153,7 +153,26 @@ Facts Decider::facts_of(const Case& open_case) const {
   if (open_case.stay.begun()) facts.presence = open_case.stay.presence(now);
   facts.backlog = kEndingTakes * static_cast<int64_t>(cases_.size());
   if (open_case.probed_at) facts.since_probe = now - *open_case.probed_at;
+  if (node_.services.graces().size() > 1) facts.spared_for = spared_for(open_case, facts);
   return facts;
+}
+
+// A new flow's refusal does not wait for the grace, unless a silent site's host may have answered it as the
+// silence began, with the route lost in a cut. Where the homes cannot say who has a tuple, any host may.
+Duration Decider::spared_for(const Case& open_case, const Facts& facts) const {
+  const Flow& flow = open_case.key.flow;
+  if (facts.candidates == Candidates::kNone)
+    return facts.homes_answered ? Duration{} : ff::spared_for(node_, flow, dates_.latest());
+  if (facts.new_flow && !facts.routed) {
+    const Time tried_at = facts.new_flow->tried ? open_case.attempt->since : Time{};
+    const Duration age = node_.now() - open_case.proposed_at().value_or(tried_at);
+    if (facts.sites_lost == 0 || age < facts.silence->outage()) return {};
+  }
+  Duration longest{};
+  for (const Lookup::Named& named : open_case.named()) {
+    if (!named.absent) longest = std::max(longest, ff::spared_for(node_, flow, named.route.host));
+  }
+  return longest;
 }
 
 void Decider::wait(Case& open_case, Duration at_most) {
@@ -173,7 +192,9 @@ void Decider::brief_homes(Case& open_case) {
   if (open_case.key.flow.is_tcp() && !open_case.stay.begun())
     return;  // It may have to be seen at its ingress.
   for (const Lookup::Named& named : open_case.named()) {
-    if (named.absent || node_.peers.alive(named.route.host)) continue;
+    if (named.absent || node_.peers.alive(named.route.host) ||
+        is_in_grace(node_, open_case.key.flow, named.route.host))
+      continue;
     open_case.briefed = true;
     seats_.send_to_panel(open_case.key.shard,
                          msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack});

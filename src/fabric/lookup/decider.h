@@ -3,14 +3,22 @@
 #pragma once
 
 #include "fabric/connection/openings.h"
+#include "fabric/lookup/grace.h"
 #include "fabric/lookup/passing.h"
 
 namespace ff {
 
 class Decider {
  public:
-  Decider(Node& node, Seats& seats, Openings& openings, Cases& cases, Passing& passing, LookupLimits& limits)
-      : node_(node), seats_(seats), openings_(openings), cases_(cases), passing_(passing), limits_(limits) {}
+  Decider(Node& node, Seats& seats, Openings& openings, Cases& cases, Passing& passing, LookupLimits& limits,
+          const SilenceDates& dates)
+      : node_(node),
+        seats_(seats),
+        openings_(openings),
+        cases_(cases),
+        passing_(passing),
+        limits_(limits),
+        dates_(dates) {}
 
   // These may close the case. Whatever a wide lookup learns leads to advance().
   void advance(Case& open_case);
@@ -32,6 +40,7 @@ class Decider {
 
  private:
   Facts facts_of(const Case& open_case) const;
+  Duration spared_for(const Case& open_case, const Facts& facts) const;
   bool needs_hosts(const Case& open_case) const;
   void do_without_homes(Case& open_case);
   void wait(Case& open_case, Duration at_most);
@@ -45,6 +54,7 @@ class Decider {
   Cases& cases_;
   Passing& passing_;
   LookupLimits& limits_;
+  const SilenceDates& dates_;
   std::vector<uint64_t> waiting_;
   std::deque<uint64_t> recheck_;
   TokenBucket rechecks_{400'000, 4'000};  // So that a verdict's resets do not all go in one burst.

@@ -189,9 +189,7 @@ Decision end_if_cut(const Facts& facts) {
   return reset_if_stayed(facts, outage, left_in, may_end);
 }
 
-}  // namespace
-
-Decision decide(const Facts& facts) {
+Decision decide_without_grace(const Facts& facts) {
   if (facts.since_own_pause < kSuspectAfter) return wait(kSuspectAfter - facts.since_own_pause);
   if (facts.candidates == Candidates::kDead) {
     if (may_have_left(facts)) return probe_in_turn(facts);
@@ -209,6 +207,14 @@ Decision decide(const Facts& facts) {
     return round.value_or(end_unheld(facts));
   }
   return has_no_way(facts) ? end_if_cut(facts) : wait();
+}
+
+}  // namespace
+
+Decision decide(const Facts& facts) {
+  const Decision decision = decide_without_grace(facts);
+  const bool leads_to_end = decision.action == Action::kEnd || decision.action == Action::kBar;
+  return leads_to_end && facts.spared_for > Duration{} ? wait(facts.spared_for) : decision;
 }
 
 }  // namespace ff

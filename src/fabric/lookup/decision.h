@@ -68,6 +68,7 @@ struct Facts {
   std::optional<Presence> presence;  // Nothing if the client has sent no packet here.
   Duration backlog{};                // How long it would take to end every case of this ingress.
   Duration since_probe = Duration::max();
+  Duration spared_for{};  // By its service's grace.
 };
 
 enum class Action : uint8_t {

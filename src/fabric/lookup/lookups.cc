@@ -94,6 +94,10 @@ void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time
 
 void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time received, Route route,
                                 DatagramName name) {
+  if (is_in_grace(node_, key.flow, route.host)) {
+    node_.counters.add(Counter::kTunnelled);
+    return node_.tunnel(route, packet.bytes, name);
+  }
   if (!evidence_in(packet) && !node_.peers.alive(route.host)) {
     node_.counters.add(Counter::kDropNoRoute);
     return passing_.report_closed(key, packet);
@@ -368,6 +372,7 @@ void Lookups::look_up_client(const PendingResets::Sighting& client) {
 
 Time Lookups::tick() {
   cases_.watch_own_route();
+  dates_.ask();
   const Time resets_due = resets_.tick();
   const Time passed_due =
       passed_.tick(patience_for(node_.peers.longest_round_trip() + 2 * hint_takes_),

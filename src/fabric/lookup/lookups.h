@@ -36,13 +36,14 @@ class Lookups {
   void on_mine(const Peer& from, const msg::Mine& mine);
   void on_verified(Peer& from, const msg::Verified& verified);
   void on_kept(const msg::Kept& kept);
+  SilenceDates& dates() { return dates_; }
   PendingResets& resets() { return resets_; }
   // The tuple may have got a cached route.
   void on_opened(const Flow& flow);
   bool has_backlog() const { return limits_.has_backlog(); }
   void on_introduction() { decider_.recheck_waiting(); }
   Time tick();
-  void serialize(Archive& archive) { archive(cases_, passed_, resets_, decider_, yielding_); }
+  void serialize(Archive& archive) { archive(cases_, passed_, resets_, decider_, yielding_, dates_); }
 
  private:
   void look_up_failed(const Key& key, Backlog backlog, const Openings::Failure& failure);
@@ -71,7 +72,8 @@ class Lookups {
   PassedPackets passed_{node_.clocks, node_.peers, node_.counters};
   PendingResets resets_{node_, seats_, limits_, [this](const auto& client) { look_up_client(client); }};
   Passing passing_;
-  Decider decider_{node_, seats_, openings_, cases_, passing_, limits_};
+  SilenceDates dates_{node_.clocks, node_.peers, node_.transport, node_.services};
+  Decider decider_{node_, seats_, openings_, cases_, passing_, limits_, dates_};
   RefusalLine refusals_{node_};    // A successor leaves them to try again.
   std::deque<uint64_t> yielding_;  // Quiet cases that are due.
   TokenBucket rescues_{500, 64};   // Of passed packets, however busy the fabric is.

@@ -92,6 +92,11 @@ struct Finding {  // Answers a Lost.
   bool is_proved;  // Otherwise the client needs a lookup.
   Isns isns;
 };
+struct GetSilentHosts {};  // See fabric/lookup/grace.h.
+struct SilentHost {
+  NodeId host;
+  uint32_t trouble_ms;
+};
 struct Found {  // The route that a hint lacked.
   Flow flow;
   Route route;

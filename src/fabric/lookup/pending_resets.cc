@@ -1,5 +1,6 @@
 #include "fabric/lookup/pending_resets.h"
 
+#include "fabric/lookup/grace.h"
 #include "fabric/lookup/lookup.h"
 
 namespace ff {
@@ -83,6 +84,7 @@ bool PendingResets::add(const Key& key, const Sighting& sighting) {
 }
 
 void PendingResets::add_kept(const Key& key, const Sighting& sighting) {
+  if (is_in_grace(node_, key.flow, sighting.host)) return;
   const Client* known = find(id_of(key, sighting.ack));
   if ((known == nullptr || known->state == State::kDone) && clients_.size() < kMostClients)
     append(key, {sighting, node_.now(), {}, NodeId::kNone, State::kKept});
@@ -135,6 +137,11 @@ bool PendingResets::keeps_tuples_closed(NodeId host) const {
 
 bool PendingResets::settle(uint64_t id, Client& client) {
   if (node_.peers.proven_health(client.host) != Health::kDead) return true;
+  if (const Duration left = spared_for(node_, client.flow, client.host); left > Duration{}) {
+    Time& until = hosts_.at(client.host).spared_until;
+    until = std::min(until, node_.now() + left);
+    return true;
+  }
   const Duration age = client.state == State::kVoid ? Duration::max() : node_.now() - client.seen_at;
   const Decision decision = decide({.since_own_pause = node_.clocks.since_pause(),
                                     .since_asked = age,
@@ -161,7 +168,8 @@ void PendingResets::follow_hosts() {
     if (Peer* silent = health == Health::kSuspect ? node_.peers.find(id) : nullptr;
         silent != nullptr && take_turn_to_ask(node_, *silent))
       node_.transport.send(*silent, msg::Query{0, find(host.clients.back())->flow, msg::Asker::kHome});
-    if (std::exchange(host.health, health) == health) continue;
+    if (std::exchange(host.health, health) == health && node_.now() < host.spared_until) continue;
+    host.spared_until = Time::max();
     if (health == Health::kDead) host.clients.each([this](uint64_t one) { due_.push_back(one); });
     if (health != Health::kAlive) continue;
     host.clients.each([this](uint64_t one) {

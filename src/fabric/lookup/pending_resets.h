@@ -78,6 +78,7 @@ class PendingResets {
   };
   struct Host {
     LongQueue<uint64_t> clients;
+    Time spared_until = Time::max();   // The first of those that a grace still spares.
     Health health = Health::kSuspect;  // As last acted on. It counts as alive if it is not worth waiting for.
   };
   struct Progress {  // Of one home, on the awake clock.

@@ -70,6 +70,11 @@ class PeerHealth {
   bool doubted(const Peer& peer) const;
   // For how long the node has not been alive.
   Duration trouble(const Peer& peer) const;
+  // By another node's word.
+  void redate(Peer& peer, Duration trouble) {
+    peer.troubled_since = clocks_.awake() - trouble;
+    ++changes_;
+  }
   // It has only just become suspect, and no site has. Most such silences are only stalls.
   bool may_be_hitch(NodeId host) const;
   // Its verdict is being put off, and its clients must wait for that.

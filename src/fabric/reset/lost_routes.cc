@@ -34,7 +34,9 @@ void LostRoutes::look_at(Hold& hold) {
   const Time since = known != last_lap_.end() ? known->second : node_.now();
   const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
   if (!rests && has_route(hold) && !replies_.has_lost_replies_of(hold)) return;
-  const bool is_due = node_.now() - since > kOutageAllowed || replies_.has_lost_all_replies_of(hold);
+  const Duration grace = node_.services.grace_of(hold.flow);
+  const bool is_due =
+      node_.now() - since >= grace + (replies_.has_lost_all_replies_of(hold) ? 0s : kOutageAllowed);
   this_lap_[hold.id] = is_due ? Time{} : since;
   if (is_due && !rests) end(hold);
 }

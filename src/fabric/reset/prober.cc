@@ -36,7 +36,8 @@ Prober::Prober(Node& node, Home& home, const Witnesses& witnesses,
 
 Time Prober::tick() {
   const Time now = node_.now();
-  if (std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes()) find_troubled_hosts();
+  const uint64_t changes = node_.peers.changes() + node_.services.lists();
+  if (std::exchange(changes_seen_, changes) != changes || now >= grace_ends_at_) find_troubled_hosts();
   if (std::exchange(failures_seen_, node_.peers.failures()) != node_.peers.failures()) failed_at_ = now;
   begin_rebuilt_passes();
   size_t work = 0;
@@ -66,19 +67,27 @@ Time Prober::tick() {
 }
 
 void Prober::find_troubled_hosts() {
-  auto fresh = std::make_shared<Hosts>();
+  grace_ends_at_ = Time::max();
+  decltype(troubled_) troubled;
+  for (const Duration grace : node_.services.graces()) troubled[grace] = find_troubled_hosts(grace);
+  troubled_ = std::move(troubled);
+}
+
+std::map<NodeId, Prober::Trouble> Prober::find_troubled_hosts(Duration grace) {
+  auto fresh = std::make_shared<Hosts>(grace);
+  const std::map<NodeId, Trouble>& before = troubled_[grace];
   std::map<NodeId, Trouble> troubled;
   Duration spread = kFirstProbesWithin;
   Duration longest_trouble{};
   const auto note = [&](NodeId host, bool dead, Duration trouble) {
-    const auto known = troubled_.find(host);
+    const auto known = before.find(host);
     // A verdict that comes long after the doubt finds the clients' answers forgotten.
     const bool begin =
-        known == troubled_.end() ||
+        known == before.end() ||
         (dead && !known->second.dead && node_.now() - known->second.probed_at > kDeadAfter + kBetweenProbes);
     if (begin) {
       fresh->add(host);
-      spread = std::min(spread, dead ? Duration{} : kFirstProbesWithin - trouble);
+      spread = std::min(spread, dead && grace == Duration{} ? Duration{} : kFirstProbesWithin - trouble);
       longest_trouble = std::max(longest_trouble, trouble);
     }
     troubled[host] = {begin ? node_.now() : known->second.probed_at, dead};
@@ -86,8 +95,13 @@ void Prober::find_troubled_hosts() {
   const Membership& membership = *node_.peers.membership();
   const auto look_at = [&](const Peer& peer) {
     // A stalled agent's verdict is seconds away, and its clients' answers would be too old by then.
-    if (node_.peers.doubted(peer) && !node_.peers.stalled(peer))
-      note(peer.info.id, node_.peers.health(peer) == Health::kDead, node_.peers.trouble(peer));
+    if (!node_.peers.doubted(peer) || node_.peers.stalled(peer)) return;
+    if (const Duration left = grace_left(node_.peers, grace, peer.info.id); left > Duration{}) {
+      grace_ends_at_ = std::min(grace_ends_at_, node_.now() + left);
+    } else {
+      note(peer.info.id, node_.peers.health(peer) == Health::kDead,
+           peer.departed ? node_.peers.trouble(peer) : node_.peers.trouble(peer) - grace);
+    }
   };
   for (const SiteMembers& site : membership.sites) {
     for (const HostRecord& host : *site.hosts) look_at(*node_.peers.find(host.node.id));
@@ -97,9 +111,8 @@ void Prober::find_troubled_hosts() {
     if (const Peer* peer = node_.peers.find(id)) look_at(*peer);
   }
   for (const Retirement& retirement : membership.retired) note(retirement.host, true, {});
-  troubled_ = std::move(troubled);
-
   if (!fresh->ids.empty()) begin_passes(fresh, longest_trouble, spread);
+  return troubled;
 }
 
 void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread) {
@@ -116,12 +129,14 @@ void Prober::begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration tr
 // Its votes may have come after every home's passes, or it had no seat when those were planned.
 void Prober::begin_rebuilt_passes() {
   const std::vector<ShardId> shards = home_.transfers().take_rebuilt();
-  if (shards.empty() || troubled_.empty()) return;
-  auto hosts = std::make_shared<Hosts>();
-  for (const auto& [host, trouble] : troubled_) hosts->add(host);
   const Time now = node_.now();
-  for (const ShardId shard : shards)
-    passes_.emplace(now, Pass{hosts, shard, now, now - kDoubtIsDeathAfter, now});
+  for (const auto& [grace, troubled] : troubled_) {
+    if (shards.empty() || troubled.empty()) continue;
+    auto hosts = std::make_shared<Hosts>(grace);
+    for (const auto& [host, trouble] : troubled) hosts->add(host);
+    for (const ShardId shard : shards)
+      passes_.emplace(now, Pass{hosts, shard, now, now - kDoubtIsDeathAfter, now});
+  }
 }
 
 size_t Prober::rank(ShardId shard) const {
@@ -193,10 +208,10 @@ size_t Prober::go_through_list(Pass& pass, bool is_turn) {
 
 // Returns whether a later round must look at the vote again.
 bool Prober::consider(const Pass& pass, const Flow& flow, const Vote& vote, bool is_turn) {
-  if (vote.heard || vote.superseded || (vote.finished && flow.is_tcp()) ||
-      !pass.hosts->ids.contains(NodeId{vote.host}))
+  if (vote.heard || vote.superseded || (vote.finished && flow.is_tcp()) || !is_meant(pass, flow, vote.host))
     return false;
-  if (node_.peers.alive(vote.host)) return troubled_.contains(NodeId{vote.host});
+  if (node_.peers.alive(vote.host)) return troubled_[pass.hosts->grace].contains(NodeId{vote.host});
+  if (is_in_grace(node_, flow, vote.host)) return false;  // It has been back since.
   // Its lookup needs no answer from the client, so the next round is soon enough.
   if (!flow.is_tcp() && !vote.finished && node_.peers.may_be_hitch(vote.host)) return true;
   if (!is_turn) return pass.is_listed;
@@ -248,7 +263,7 @@ Time Prober::take_up(QuietFlows& quiet, size_t most) {
     table.select(
         pass.shard, [](const Vote& vote) { return vote.finished && !vote.heard && !vote.superseded; },
         [&](const auto& flow, const Vote& vote) {
-          if (flow.protocol == Protocol::kUdp && pass.hosts->ids.contains(NodeId{vote.host}))
+          if (flow.protocol == Protocol::kUdp && is_meant(pass, flow.unpack(), vote.host))
             quiet.targets.push_back({flow.unpack(), vote});
         });
   }

@@ -26,6 +26,7 @@ class Prober {
     static constexpr size_t kHoles = 4096;
     static size_t hole_of(NodeId host) { return static_cast<size_t>(host) % kHoles; }
 
+    Duration grace{};  // Only their clients of the services that have this one are meant.
     absl::flat_hash_set<NodeId> ids;
     std::array<bool, kHoles> sieve{};  // Turns most other hosts away without a branch.
 
@@ -62,6 +63,10 @@ class Prober {
   };
 
   void find_troubled_hosts();
+  std::map<NodeId, Trouble> find_troubled_hosts(Duration grace);
+  bool is_meant(const Pass& pass, const Flow& flow, NodeId host) const {
+    return pass.hosts->ids.contains(host) && node_.services.grace_of(flow) == pass.hosts->grace;
+  }
   void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread);
   void begin_rebuilt_passes();
   size_t rank(ShardId shard) const;
@@ -84,7 +89,8 @@ class Prober {
   uint64_t changes_seen_ = 0;
   uint64_t failures_seen_ = 0;
   Time failed_at_{};
-  std::map<NodeId, Trouble> troubled_;
+  std::map<Duration, std::map<NodeId, Trouble>> troubled_;  // By each grace that they have had.
+  Time grace_ends_at_ = Time::max();
   absl::btree_multimap<Time, Pass> passes_;  // By when they may begin.
   std::optional<Pass> current_;
   std::vector<Target> targets_;

@@ -56,7 +56,8 @@ void Witnesses::on_closed(const msg::Closed& closed) {
 
 bool Witnesses::look_after(const Key& key, NodeId host, uint32_t ack, Time seen_at) {
   PendingResets& resets = lookups_.resets();
-  return resets.see_again(key, ack, seen_at, /*has_bytes=*/false) == host ||
+  return is_in_grace(node_, key.flow, host) ||
+         resets.see_again(key, ack, seen_at, /*has_bytes=*/false) == host ||
          resets.add(key, {key.flow, ack, host, seen_at});
 }
 
@@ -121,6 +122,8 @@ msg::Witnessed Witnesses::testify(const Key& key, const msg::Witness& witness, b
     host->uncounted += counts ? 1 : 0;
     own->counted |= counts;
     own->heard = true;
+    host->spared_until =
+        std::max(host->spared_until, node_.now() + spared_for(node_, key.flow, witness.host));
   }
   if (witness.owner != node_.self.id) lookups_.resets().on_seen_elsewhere(key, witness.ack);
   return answer;
@@ -225,7 +228,7 @@ Time Witnesses::tick() {
   if (!has_news && now < review_at_) return review_at_;
   review_at_ = now + kBeat / 2;
   for (auto& [id, host] : hosts_) {
-    if (node_.peers.health(id) == Health::kDead) {
+    if (node_.peers.health(id) == Health::kDead && now >= host.spared_until) {
       node_.counters.add(Counter::kResetDead, std::exchange(host.uncounted, 0));
     } else {
       host.undecided_at = now;

@@ -15,7 +15,8 @@ using AboutOpenings =
 using AboutVotes = mp_list<Behind, Bequest, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose,
                            Release, Routed, SoleCopy, Told, Votes>;
 // It resets nobody.
-using AboutResets = mp_list<Brief, Closed, Finding, ForPlayer, Kept, NoWayBack, Witness, Witnessed>;
+using AboutResets = mp_list<Brief, Closed, Finding, ForPlayer, GetSilentHosts, Kept, NoWayBack, SilentHost,
+                            Witness, Witnessed>;
 // It is no monitor.
 using AboutMembers = mp_list<Changes, ChangesRead, Departed, Echo, Enrol, GetWaits, Introduce, Waits, Who>;
 // These go only to a monitor, or answer what it never sends.

@@ -26,7 +26,8 @@ bool StuckClients::resets(const Packet& packet, const Key& key, Time received) {
   if (!node_.is_genuine(packet) || !find_service(node_.settings.services, packet.flow)) return false;
   const bool may_be_stalled = host == nullptr || host->stall.goes_on(host->asked_at, node_.clocks);
   // An answer that left at the last moment is here by then.
-  const Duration patience = (may_be_stalled ? kStalledIsDeadAfter : kDeadAfter) + 2 * kLongestTrip;
+  const Duration patience = (may_be_stalled ? kStalledIsDeadAfter : kDeadAfter) + 2 * kLongestTrip +
+                            node_.services.grace_of(packet.flow);
   const Duration stuck_for = note_resend(packet, received);
   if (stuck_for == Duration{}) return false;
   Resends& resends = clients_.at(packet.flow);
