@@ -78,6 +78,7 @@ Entries from before 0.5.0 use these names:
 
 ### Resetting a dead host's clients
 
+- [A longer wait for resets](longer-grace.md) (0.6.0)
 - [Resetting the right clients, in time](resets.md) (0.1.0)
 - [Three conclusions that rested on an absence](absence-is-no-evidence.md) (0.5.0)
 - [A storm that does not feed itself](bounded-storm.md) (0.5.0)
