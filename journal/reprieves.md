@@ -39,9 +39,18 @@ In the third reboot of a test, a startup forwarder found all its paths broken fo
 
 The random runs of the kinds `mixed`, `race` and `storm` now stop etcd and restart most forwarders in a fifth of the runs, and those of `long` in half. Their judge used to excuse a host that stopped while its site's forwarders were unregistered. It no longer does, if the host has a link to every site and a majority could speak for it.
 
+## The guards are gone
+
+Two guards asked a host of the forwarder's own site to plead too, so that a removed forwarder would give no reprieve. They were not enough, and they reset players: in seeds 300008064 and 300008338 the other sites' hosts
+had died, so the last host got no majority and stopped. A fabric whose hosts are all in one site would have met that at every reboot without etcd. [Vouchers](bugs/past-quorum.md) replace both, and the judge no longer
+excuses a site with no live host.
+
 ## A host that has missed the forwarders' ids
 
-`--seed 4064 --kind long` resets a host's players. The host is cut off while the other sites' forwarders register anew. Then etcd fails, and all forwarders
-become startup forwarders. The host stops 90 s after the cut, though that healed after 23 s.
-The cause is inferred from 81 misaddressed datagrams: it pleads with the ids that it knows, and each startup forwarder answers only to the newest at its address.
-No fix was tried, since a reprieve from another id changes rule 10 and so needs the model first. It is a known issue.
+In `--seed 4064 --kind long` a host was cut off while the other sites' forwarders registered anew. Then etcd failed, and they all became startup forwarders. The host pleaded with the ids that it knew, which they
+dropped, and they never heard of the host, so it stopped after 90 s.
+
+| Option | Outcome |
+|---|---|
+| Read a plea that is addressed to a predecessor. | Not built. The host numbers its datagrams for each id, so they would have had to skip the check for replays. |
+| **Drop it, and greet its sender.** | Chosen. The host learns the new id as it learns any, and no rule changes. It now tries three such forwarders in each site, where it tried three in all. |

@@ -6,16 +6,16 @@
  * cease to hear the host. The steward sees any of the sites that have monitors. A startup forwarder keeps nothing, so
  * the state of its disk plays no part. Answers may be lost, and their ages count up.
  *
- * Each site may also have a forwarder that has been removed, and runs on as a monitor whose reports nobody reads. A host
- * pleads with that one only if it has missed the removal, and is out of touch itself. With GAP, so many sites have such
- * a host, which may be the one that is being retired: see docs/known-issues/past-quorum-keeps-a-host.toml. */
+ * The first site may also have a voucher: a forwarder that gives reprieves, though no report that the steward reads says so.
+ * It has been removed, or misses its site's monitors. It may come and go, and tells the monitors that it is there. With
+ * GAP, the steward does not hear it: see docs/known-issues/two-fabrics.toml. */
 
 #define ONE_FEWER 1
 #define NO_STREAK 2
 #define OLD_ANSWERS 3
-#define REMOVED_FORWARDER 4
+#define SILENT_VOUCHER 4
 #define WAITS_ALONE 5
-#define REMOVED_MONITOR 6
+#define IGNORES_VOUCHERS 6
 #ifndef GAP
 #define GAP 0
 #endif
@@ -28,17 +28,16 @@
 #define WINDOW 2 /* An answer counts while it is younger than this. */
 #define HOLD (MUTANT == NO_STREAK -> 1 : WINDOW)
 
-/* A site with no monitor is `dark`, or has a startup forwarder and a host that says that it has no monitor. */
+/* A site with no monitor is `dark`, or has a startup forwarder, whose word the steward need not hear. */
 mtype = { dark, vacant, misses_host, hears_host };
 mtype state[SITES] = dark;
 byte held[SITES];         /* For so many ticks its forwarder has had grounds. */
-byte removed_held[SITES]; /* And its removed monitor. */
+byte voucher_held;        /* And the voucher. */
 byte age[SITES] = WINDOW; /* Of the site's newest reprieve. */
 byte waited = WINDOW;     /* The steward's wait has gone on for so many ticks. */
 
-/* A forwarder that has been removed hears no monitor, though its site has some. */
-#define has_grounds(s) (state[s] == vacant || state[s] == hears_host || (state[s] == misses_host && MUTANT == REMOVED_FORWARDER))
-#define removed_has_grounds(s) (s < GAP || MUTANT == REMOVED_MONITOR)
+/* The planted bug has a startup forwarder miss its site's monitors, and tell nobody. */
+#define has_grounds(s) (state[s] == vacant || state[s] == hears_host || (state[s] == misses_host && MUTANT == SILENT_VOUCHER))
 #define one_more(ticks) (ticks < HOLD -> ticks + 1 : HOLD)
 
 active proctype world() {
@@ -55,6 +54,10 @@ end:
          fi
        }
        if
+       :: voucher_held = one_more(voucher_held); hears = hears || (!GAP && MUTANT != IGNORES_VOUCHERS)
+       :: voucher_held = 0
+       fi;
+       if
        :: hears || (seen < MAJORITY && MUTANT != WAITS_ALONE) -> waited = 0
        :: else -> waited = (waited < WINDOW -> waited + 1 : WINDOW)
        fi;
@@ -62,11 +65,7 @@ end:
        for (s : 0 .. SITES - 1) {
          held[s] = (has_grounds(s) -> one_more(held[s]) : 0);
          if
-         :: removed_has_grounds(s) -> removed_held[s] = one_more(removed_held[s])
-         :: removed_held[s] = 0
-         fi;
-         if
-         :: held[s] == HOLD || removed_held[s] == HOLD -> age[s] = 0
+         :: held[s] == HOLD || (s == 0 && voucher_held == HOLD) -> age[s] = 0
          :: age[s] = (age[s] < WINDOW && MUTANT != OLD_ANSWERS -> age[s] + 1 : age[s])
          fi;
          granted = granted + (age[s] < WINDOW);

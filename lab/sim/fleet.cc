@@ -37,17 +37,12 @@ Counters Fleet::counters() const {
   return total;
 }
 
-// For the hosts, as the manual has it. A forwarder that waits for etcd does so only with the help of one.
+// For the hosts, as the manual has it.
 SiteSet Fleet::sites_that_speak() const {
-  SiteSet with_hosts;
-  for (const Host& host : hosts) {
-    if (host.running() && host.has_read_etcd()) with_hosts.add(host.node().site);
-  }
   SiteSet speaking;
   for (const ForwarderProcess& forwarder : forwarders) {
     const SiteId site = forwarder.node().site;
-    if (forwarder.running() || (forwarder.awake() && forwarder.has_had_id() && with_hosts.has(site)))
-      speaking.add(site);
+    if (forwarder.running() || (forwarder.awake() && forwarder.has_had_id())) speaking.add(site);
   }
   return speaking;
 }

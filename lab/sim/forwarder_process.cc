@@ -46,14 +46,15 @@ void ForwarderProcess::take_care() {
     startup_ = std::make_unique<StartupForwarder>(
         std::move(settings), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
     has_early_membership_ = false;
-    may_resume_ = !world_.etcd.seems_to_work(node_.site);  // Or its registration may yet be written.
+    may_resume_ =
+        !has_etcd_ || !world_.etcd.seems_to_work(node_.site);  // Or its registration may yet be written.
   }
-  if (world_.etcd.readable() && !std::exchange(has_early_membership_, true))
+  if (has_etcd_ && world_.etcd.readable() && !std::exchange(has_early_membership_, true))
     startup_->on_membership(world_.etcd.view(node_.site), local_now());
 }
 
 void ForwarderProcess::boot() {
-  if (!world_.etcd.reachable(node_.site)) {
+  if (!has_etcd_ || !world_.etcd.reachable(node_.site)) {
     take_care();
     return resume_if_due();
   }

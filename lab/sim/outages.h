@@ -82,7 +82,7 @@ class Outages {
   const Timeline& timeline_;
   const Network& network_;
   std::vector<Reach> hosts_;
-  std::map<uint16_t, Time> rolls_;  // When each was last one that counted.
+  std::map<decltype(SiteSet{}.bits()), Time> rolls_;  // When each was last one that counted.
   Spans no_route_;
   Time other_fault_at_{};
 };

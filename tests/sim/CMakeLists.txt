@@ -30,8 +30,7 @@ add_test(NAME sim.mutants_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/find_mutants
 set_tests_properties(sim.quick_seeds sim.cut_seeds sim.broken_path_seeds sim.lossy_path_seeds sim.mutants_apply PROPERTIES LABELS sim)
 set_tests_properties(sim.quick_seeds PROPERTIES PROCESSORS 2)
 add_test(NAME sim.leftover_votes COMMAND flowfabric simulate --seed 77310005 --kind long)
-add_test(NAME sim.host_that_missed_the_new_ids COMMAND flowfabric simulate --seed 4064 --kind long --expect "4064:wrong TCP reset")
-set_tests_properties(sim.late_registrations sim.leftover_votes sim.host_that_missed_the_new_ids PROPERTIES LABELS sim TIMEOUT 120)
+set_tests_properties(sim.late_registrations sim.leftover_votes PROPERTIES LABELS sim TIMEOUT 120)
 
 add_executable(simulate_alone EXCLUDE_FROM_ALL simulate_alone.cc ${PROJECT_SOURCE_DIR}/cli/lab/simulate.cc)
 target_include_directories(simulate_alone PRIVATE ${PROJECT_SOURCE_DIR}/cli/lab)

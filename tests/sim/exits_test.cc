@@ -110,7 +110,7 @@ TEST(KnownIssueExits, TcpIsInTimeThoughItsDeadExitWasFarAway) {
   expect_known_issue("added", [&] { EXPECT_LE(added / 1ms, 1000); });
 }
 
-TEST(KnownIssueExits, AnAgentThatHasJustStartedSendsItsFirstReplies) {
+TEST(Exits, AnAgentThatHasJustStartedSendsItsFirstReplies) {
   Clouded stage(1, SiteSet::only(2));
   Process& host = *stage.hosts_of(1).front();
   stage.world.etcd.claim({0, kGamePort}, host.node().id);
@@ -123,7 +123,22 @@ TEST(KnownIssueExits, AnAgentThatHasJustStartedSendsItsFirstReplies) {
   stage.run_for(800ms);
   const auto waiting =
       std::ranges::count_if(clients, [](Client* client) { return !client->connection().established; });
-  expect_known_issue("waiting", [&] { EXPECT_EQ(waiting, 0); });
+  EXPECT_EQ(waiting, 0);
+}
+
+// Once only two sites are left, nothing can prove again that site 0 has a source check.
+TEST(Exits, ThatHaveFailedAreLeftUntilAProbeGetsOut) {
+  Plan plan = plan_with({2, 2, 1});
+  plan.settings.exit_sites = SiteSet::only(2);
+  plan.settings.tests_replies = true;
+  plan.traffic = Clouded::plan_for({}, 20ms, /*has_lanes=*/false).traffic;
+  Clouded stage(plan, 1);
+  stage.world.network.check_sources_at(SiteSet::only(0));
+  stage.run_for(5s);
+  stage.darken(2);
+  stage.run_for(20s);
+  EXPECT_EQ(stage.reset(), 0);
+  stage.expect_all_go_on();
 }
 
 TEST_P(AnExit, MayBeCutOffFromItsHost) {

@@ -35,8 +35,7 @@ Incident split_evenly(Routed& stage, Duration length) {
 
 // Between two of their packets they are on their hosts' side, where they acknowledge bytes that they had read
 // before. So site 2 sees what it would see of clients that stay, which are owed their resets in 2 s.
-TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
-  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 1h, Kind::kCut));
+void visit_cut_off_site_twice(Steered& stage, const std::vector<Process*>& paused_before) {
   stage.place_in(0);
   stage.stay_at(2, {});
   stage.players.connect_newcomers(48, std::nullopt);
@@ -50,6 +49,10 @@ TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
   for (Client& client : stage.players.clients()) client.begin_exchange();
   stage.run_for(500ms);
   stage.world.send_to_player = [&](SiteId from, Bytes bytes) { send(from, bytes); };
+  if (!paused_before.empty()) {
+    stage.pause(paused_before, 600ms);
+    stage.run_for(300ms);
+  }
   split_evenly(stage, 5s);
   stage.run_for(300ms);
   for (Client& client : stage.players.clients()) client.begin_exchange();
@@ -59,7 +62,19 @@ TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
   stage.run_for(300ms);
   stage.stay_at(2, 800ms);
   stage.stay_at(0, 2s);
+}
+
+TEST(KnownIssueResets, AClientThatVisitsACutOffSiteTwiceGoesOn) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 1h, Kind::kCut));
+  visit_cut_off_site_twice(stage, {});
   expect_findings_of(known_issue::kResetBetweenVisits, stage);
+}
+
+// That site has raised its route again, so the router was bound to move clients.
+TEST(Visits, ResetNobodyJustAfterASiteHasReturned) {
+  Steered stage(punctual_plan({1, 1, 1, 1}, /*udp=*/0, 1h, Kind::kCut));
+  visit_cut_off_site_twice(stage, stage.fleet.processes_of(1));
+  EXPECT_EQ(stage.reset(), 0);
 }
 
 // Their first packet comes 1 s into the split.

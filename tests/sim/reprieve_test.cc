@@ -42,14 +42,25 @@ struct Outage : Steered {
     EXPECT_EQ(reset(), 0);
     EXPECT_EQ(newcomers_turned_away(), 0U);
   }
-  // Returns when the host counts as stopped, or at the end.
-  void expect_not_to_be_counted_while_it_runs(size_t host, Duration duration) {
+  // Runs until the host counts as stopped, or for that long.
+  bool is_counted_while_it_runs(size_t host, Duration duration) {
     const auto is_counted = [&](const Retirement& one) { return one.host == ids[host] && !one.may_run_at; };
     for (const Time end = world.now() + duration; world.now() < end; run_for(100ms)) {
-      if (std::ranges::none_of(world.etcd.latest().retired, is_counted)) continue;
-      EXPECT_NE(fleet.hosts[host].node().id, ids[host]) << "it still runs";
-      return;
+      if (std::ranges::any_of(world.etcd.latest().retired, is_counted))
+        return fleet.hosts[host].running() && fleet.hosts[host].node().id == ids[host];
     }
+    return false;
+  }
+  // Between the node and the forwarders of that number, or the only one of a site.
+  void cut_from_forwarders(const Process& node, size_t number) {
+    for (SiteId site = 0; site < 3; ++site) {
+      const std::vector<Process*> forwarders = fleet.forwarders_of(site);
+      cut_path(node, *forwarders[std::min(number, forwarders.size() - 1)]);
+    }
+  }
+  void cut_path(const Process& a, const Process& b) {
+    world.network.break_path(a.node(), b.node(), 1h);
+    world.network.break_path(b.node(), a.node(), 1h);
   }
 
   std::vector<NodeId> ids;
@@ -91,6 +102,34 @@ TEST(Reprieves, SitesWithAndWithoutMonitorsCountTogether) {
   EXPECT_EQ(stage.stopped_hosts(), 1U);
 }
 
+// Only site 0 has a host left, and the others have monitors or have not.
+TEST(Reprieves, ComeFromSitesWithNoLiveHost) {
+  for (const bool has_monitor : {false, true}) {
+    Outage stage;
+    stage.world.findings.collect();  // The dead hosts' clients wait for etcd.
+    stage.world.etcd.stop();
+    for (const SiteId site : {1, 2}) stage.hosts_of(site).front()->power_off();
+    has_monitor ? stage.reboot_forwarders({0, 1}) : stage.reboot_forwarders({0, 1, 2});
+    if (has_monitor) stage.forwarder(1, 0).power_off();
+    stage.run_for(kFenceAfter + 10s);
+    EXPECT_EQ(stage.stopped_hosts(), 2U) << has_monitor;
+  }
+}
+
+TEST(Reprieves, ReachAHostThatHasMissedTheForwardersIds) {
+  Outage stage;
+  stage.world.findings.collect();  // The cut ends the connections that cross it.
+  for (Process* process : stage.fleet.processes_of(0)) process->stall_watch();
+  stage.set_split(1, true);
+  for (const SiteId site : {1, 2}) stage.restart(stage.forwarder(site, 0));
+  stage.world.etcd.stop();
+  stage.reboot_forwarders({0, 1, 2});
+  stage.run_for(10s);
+  stage.set_split(1, false);
+  stage.run_for(kFenceAfter);
+  EXPECT_EQ(stage.stopped_hosts(), 0U);
+}
+
 TEST(Reprieves, AMinorityGivesNone) {
   Outage stage;
   stage.set_split(1, true);
@@ -110,82 +149,69 @@ TEST(Reprieves, PutOffTheEndOfAHostThatAnOperatorHasRetired) {
   stage.world.etcd.serves = [](SiteId site) { return site == 2; };
   stage.world.etcd.stop();
   stage.reboot_forwarders({0, 1});
-  stage.expect_not_to_be_counted_while_it_runs(1, kRetireAfter + 30s);
+  EXPECT_FALSE(stage.is_counted_while_it_runs(1, kRetireAfter + 30s));
   EXPECT_EQ(stage.stopped_hosts(), 0U);
 }
 
-// Only the retired host still takes them for members, and no monitor tells them that their sites have one.
-TEST(Reprieves, RemovedForwardersGiveNone) {
-  Outage stage({2, 2, 2});
-  stage.world.findings.collect();
-  Host& host = stage.fleet.hosts.front();
-  host.stall_watch();
-  stage.world.etcd.apply(RetireHost{host.node().id});
-  for (SiteId site = 0; site < 3; ++site) {
-    stage.world.etcd.remove_forwarder(stage.forwarder(site, 0).node());
-    stage.forwarder(site, 0).power_off();
+// Forwarder 0 of the first two sites is removed, but runs on without etcd. The first host has not read of
+// that, and has no way to the other forwarders, so no steward can tell it to stop.
+enum class Removed : uint8_t { kRunOn, kResume, kResumeApart, kReboot };
+
+struct PastQuorum : Outage {
+  explicit PastQuorum(Removed how, bool host_is_cut_off = true) : Outage({2, 2, 1}) {
+    world.findings.collect();
+    host().stall_watch();
+    for (ForwarderProcess* forwarder : removed) {
+      const NodeInfo node = forwarder->node();
+      forwarder->lose_etcd();
+      if (how != Removed::kRunOn) how == Removed::kReboot ? forwarder->power_off() : forwarder->crash();
+      world.etcd.remove_forwarder(node);
+      run_for(how == Removed::kResumeApart ? 5s : 0s);  // The second has read of the first one's removal.
+    }
+    run_for(5s);
+    if (host_is_cut_off) cut_from_forwarders(host(), 1);
+    if (how == Removed::kRunOn) return;
+    for (ForwarderProcess* forwarder : removed)
+      how == Removed::kReboot ? forwarder->power_on() : forwarder->restart();
   }
-  stage.run_for(5s);
-  stage.world.etcd.stop();
-  for (SiteId site = 0; site < 3; ++site) stage.forwarder(site, 0).power_on();
-  stage.run_for(kFenceAfter - 15s);
-  EXPECT_EQ(host.agent()->lease_need(), LeaseNeed::kRenew) << "its fence has been put off";
+  std::array<ForwarderProcess*, 2> removed{&fleet.forwarders[0], &fleet.forwarders[2]};
+  Host& host() { return fleet.hosts.front(); }
+};
+
+struct APastQuorum : testing::TestWithParam<Removed> {};
+INSTANTIATE_TEST_SUITE_P(, APastQuorum,
+                         testing::Values(Removed::kRunOn, Removed::kResume, Removed::kResumeApart,
+                                         Removed::kReboot));
+
+TEST_P(APastQuorum, KeepsASilentHostFromItsRetirementUntilItHasGone) {
+  PastQuorum stage(GetParam());
+  EXPECT_FALSE(stage.is_counted_while_it_runs(0, kRetireAfter + 30s));
+  EXPECT_EQ(stage.stopped_hosts(), 0U);
+  for (Process* forwarder : stage.removed) forwarder->power_off();
+  EXPECT_FALSE(stage.is_counted_while_it_runs(0, kRetireAfter + 30s));
+  EXPECT_EQ(stage.world.etcd.latest().retired.size(), 1U);
 }
 
-// Each was removed before the next one's last membership, so together they make no quorum of monitors.
-TEST(Reprieves, NorDoRemovedForwardersThatHaveResumed) {
-  Outage stage({2, 2, 2});
-  stage.world.findings.collect();
-  Host& host = stage.fleet.hosts.front();
-  host.stall_watch();
-  for (SiteId site = 0; site < 2; ++site) {
-    const NodeInfo removed = stage.forwarder(site, 0).node();
-    stage.forwarder(site, 0).crash();
-    stage.world.etcd.remove_forwarder(removed);
-    stage.run_for(5s);
-  }
-  stage.world.etcd.apply(RetireHost{host.node().id});
-  stage.run_for(5s);
-  stage.world.etcd.stop();
-  for (SiteId site = 0; site < 2; ++site) stage.forwarder(site, 0).restart();
-  stage.run_for(kFenceAfter - 15s);
-  ASSERT_TRUE(stage.forwarder(0, 0).running() && stage.forwarder(1, 0).running());
-  EXPECT_EQ(host.agent()->lease_need(), LeaseNeed::kRenew) << "its fence has been put off";
+TEST_P(APastQuorum, KeepsARetiredHostFromCountingAsStopped) {
+  PastQuorum stage(GetParam());
+  stage.world.etcd.apply(RetireHost{stage.ids[0]});
+  EXPECT_FALSE(stage.is_counted_while_it_runs(0, kRetireAfter + 30s));
+  EXPECT_EQ(stage.stopped_hosts(), 0U);
 }
 
-// They hear each other, as the forwarders of a fabric do that has lost etcd and its third site.
-size_t hosts_stopped_beside_a_past_quorum(bool resume, bool is_cut_off) {
-  Outage stage({2, 2, 2});
-  stage.world.findings.collect();
-  Host& host = stage.fleet.hosts.front();
-  host.stall_watch();
-  for (SiteId site = 0; site < 2; ++site) {
-    Process& forwarder = stage.forwarder(site, 0);
-    stage.world.etcd.remove_forwarder(forwarder.node());
-    resume ? forwarder.crash() : forwarder.stall_watch();
-  }
-  host.dismiss();
-  stage.run_for(5s);
-  stage.world.etcd.stop();
-  for (SiteId site = 0; resume && site < 2; ++site) stage.forwarder(site, 0).restart();
-  for (SiteId site = 0; is_cut_off && site < 3; ++site) {
-    for (size_t number = site < 2 ? 1 : 0; number < 2; ++number)
-      stage.world.network.break_path(stage.forwarder(site, number).node(), host.node(), 1h);
-  }
+TEST_P(APastQuorum, KeepsNoRetiredHostRunningThatAStewardReaches) {
+  PastQuorum stage(GetParam(), /*host_is_cut_off=*/false);
+  stage.host().dismiss();
   stage.run_for(kFenceAfter + 10s);
-  return stage.stopped_hosts();
+  EXPECT_EQ(stage.stopped_hosts(), 1U);
 }
 
-TEST(APastQuorum, KeepsNoRetiredHostRunningThatAStewardReaches) {
-  for (const bool resume : {false, true})
-    EXPECT_EQ(hosts_stopped_beside_a_past_quorum(resume, /*is_cut_off=*/false), 1U) << resume;
-}
-
-TEST(KnownIssuePastQuorum, KeepsNoRetiredHostRunning) {
-  for (const bool resume : {false, true}) {
-    const size_t stopped = hosts_stopped_beside_a_past_quorum(resume, /*is_cut_off=*/true);
-    expect_known_issue("still runs", [&] { EXPECT_EQ(stopped, 1U) << "it still runs"; });
-  }
+// Each side is, to itself, a fabric in which the other side's machines have died.
+TEST(KnownIssueTwoFabrics, GiveAwayNoTuplesOfAHostThatRuns) {
+  PastQuorum stage(Removed::kRunOn);
+  for (const Process* forwarder : stage.removed) stage.cut_from_forwarders(*forwarder, 1);
+  const bool is_counted = stage.is_counted_while_it_runs(0, kRetireAfter + 30s);
+  expect_known_issue("still runs", [&] { EXPECT_FALSE(is_counted) << "it still runs"; });
 }
 
 }  // namespace

@@ -121,8 +121,8 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
 
 void Member::plead(Peer& forwarder) {
   if (!pleads_) return;
-  node_.transport.send(forwarder, msg::Plea{to_wire(node_.now()), !lacks_local_views(),
-                                            node_.peers.roll_call(), ReprieveGrounds::sites_of(node_)});
+  node_.transport.send(
+      forwarder, msg::Plea{to_wire(node_.now()), node_.peers.roll_call(), ReprieveGrounds::sites_of(node_)});
 }
 
 // What came before a pause is still in the socket.
@@ -181,14 +181,16 @@ void Member::choose_monitors(const std::vector<ForwarderRecord>& forwarders, Cho
 void Member::choose_unlisted(Chosen& chosen) const {
   std::vector<const Peer*> forwarders;
   for (const NodeId id : node_.peers.unlisted()) {
-    const Peer* peer = node_.peers.find(id);
-    if (peer != nullptr && peer->info.site != node_.self.site) forwarders.push_back(peer);
+    if (const Peer* peer = node_.peers.find(id)) forwarders.push_back(peer);
   }
   std::ranges::sort(forwarders, std::greater{}, [&](const Peer* peer) {
     return std::tuple(answers(peer->info.id), peer->heard_at, peer->info.id);
   });
-  for (size_t rank = 0; rank < std::min(forwarders.size(), kMonitors); ++rank)
-    chosen.push_back(forwarders[rank]->info.id);
+  std::array<size_t, kMaxSites> taken{};
+  for (const Peer* peer : forwarders) {
+    if (taken[peer->info.site]++ < kMonitors && std::ranges::count(chosen, peer->info.id) == 0)
+      chosen.push_back(peer->info.id);
+  }
 }
 
 }  // namespace ff

@@ -30,6 +30,7 @@ struct Roster {
 };
 struct Present {  // Do you run? See fabric/startup/meeting_places.h.
   bool is_answer;
+  bool reprieves;  // The asker gives reprieves, or is about to: see fabric/cluster/reprieve.h.
 };
 struct Who {
   NodeId node;
@@ -78,7 +79,6 @@ struct Beat {
 };
 struct Plea {  // It follows each Beat of a host that is out of touch: see fabric/cluster/reprieve.h.
   uint64_t sent;
-  bool has_monitor;  // In its own site.
   RollCall roll;
   uint8_t sites;  // How many the fabric lists.
 };
@@ -148,9 +148,10 @@ struct Report {  // From monitor to monitor.
   Revision staffed;     // Its site's forwarders have been the same from here up to `covers`.
   ServiceVersions services;
   RollCall roll;
-  Revision whole;  // Every holder of its seats has said that it is settled so far, and lacks no copies.
-  bool strained;   // Some forwarder of its site is short of time.
-  bool swamped;    // Most of them are, and are flooded too.
+  Revision whole;      // Every holder of its seats has said that it is settled so far, and lacks no copies.
+  bool strained;       // Some forwarder of its site is short of time.
+  bool swamped;        // Most of them are, and are flooded too.
+  bool hears_voucher;  // Some forwarder may be keeping a host running, and no report shows which.
 };
 struct Echo {  // Returns a Report's `sent`, later by the time for which it was kept.
   uint64_t sent;

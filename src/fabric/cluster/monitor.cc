@@ -61,17 +61,13 @@ void Monitor::on_beat(Peer& from, const msg::Beat& beat, bool serves) {
   if (!deaf) watched.listened = hear(from, beat.clock);
 }
 
-// Its reports must say that the host lives, in a way that the host's own site cannot overrule. Nobody reads
-// those of a forwarder that has been removed, so a host of its site must still take it for a member.
+// Its reports must say that the host lives, in a way that the host's own site cannot overrule.
 void Monitor::on_plea(Peer& from, const msg::Plea& plea) {
   if (!active()) return;
-  if (from.info.site == node_.self.site) own_host_pleaded_at_ = node_.clocks.awake();
-  const bool is_member = node_.clocks.awake() - own_host_pleaded_at_ < kDeadAfter ||
-                         node_.peers.membership()->sites[node_.self.site].hosts->empty();
   WatchedNode& host = watched_.watch(from.info);
   const bool is_heard = host.listened.contact(node_.clocks) == Contact::kDirect &&
                         (from.info.site == node_.self.site || host.has_heard_us);
-  host.grounds.note(is_heard && is_member, node_.now());
+  host.grounds.note(is_heard, node_.now());
   host.grounds.answer(node_, from, plea);
 }
 
@@ -117,6 +113,7 @@ void Monitor::on_report(Peer& from, bool relayed, const msg::Report& report) {
   // It may tell of an earlier outage. What has waited through our own pause is aged by hear().
   if (is_old(from, report) && node_.clocks.since_pause() >= kSuspectAfter && !is_only_queued(from)) return;
   reported_at_[site] = node_.clocks.awake();
+  if (report.hears_voucher) voucher_reported_at_ = node_.clocks.awake();
   if (report.strained && site != node_.self.site) strained_elsewhere_at_ = node_.clocks.awake();
   if (report.swamped && site != node_.self.site) swamped_at_ = node_.clocks.awake();
   // A report that waited while this process was paused does not show that the link is still whole.
@@ -336,6 +333,7 @@ msg::Report Monitor::own_report(const ReportsBySite& reports) const {
     report.misses_directly.set(site, node_.now() - heard_directly_at_[site] >= kSuspectAfter);
   }
   report.roll = node_.peers.roll_call();
+  report.hears_voucher = node_.clocks.awake() - node_.transport.voucher_heard_at() < kDeadAfter;
   report.whole = watched_.whole_up_to(followed_);
   report.links = survey_.losses();
   if (watched_.all_seats_vote()) report.voting = watched_.seating_revision();

@@ -37,6 +37,8 @@ class Monitor {
   void resign() { last_beat_at_ = {}; }
 
   bool active() const { return node_.clocks.awake() - last_beat_at_ < kDeadAfter; }
+  // By any monitor: see Transport::voucher_heard_at().
+  Time voucher_heard_at() const { return std::max(voucher_reported_at_, node_.transport.voucher_heard_at()); }
 
   void serialize(Archive& archive) {
     archive(last_beat_at_, started_at_, followed_, forwarders_, staffed_, watched_, colleagues_, sites_,
@@ -84,7 +86,7 @@ class Monitor {
   Periodic send_{kBeat};
   Time last_beat_at_{};  // On the awake clock, like every time that does not say otherwise.
   Time started_at_{};
-  Time own_host_pleaded_at_{};
+  Time voucher_reported_at_{};
   std::optional<Time> doubted_since_;
   Time strained_elsewhere_at_{};
   Time swamped_at_{};                // Any site.

@@ -6,7 +6,6 @@ namespace {
 // Silence is counted from the last heartbeat, which may have left a beat before the stall.
 constexpr Duration kShortestSuspectStall = kSuspectAfter - kBeat - 10ms;
 constexpr Duration kStallIsSuspectFor = kLongestHitch - kShortestSuspectStall + kBeat;
-constexpr Duration kLongestWaitAfterCut = 3s;
 
 }  // namespace
 
@@ -59,7 +58,7 @@ void OwnRoute::review_touch() {
   out_of_touch_since_ = out_of_touch_since_.value_or(now);
   is_cut_off_ |= now >= std::min(excused_until_, *out_of_touch_since_ + kStallIsSuspectFor);
   // By the clock, and with no step: the first of a site's forwarders to return gets all of its players.
-  const Duration wait = std::min(now - *out_of_touch_since_ - kOutageAllowed, kLongestWaitAfterCut);
+  const Duration wait = wait_after_cut(now - *out_of_touch_since_);
   if (returns_at_ && last_resort()) returns_at_ = std::max(*returns_at_, now + wait);
 }
 

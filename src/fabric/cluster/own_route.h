@@ -7,6 +7,9 @@
 
 namespace ff {
 
+// For so long the route stays low after a cut of that length.
+constexpr Duration wait_after_cut(Duration length) { return std::min<Duration>(length - kOutageAllowed, 3s); }
+
 class OwnRoute {
  public:
   explicit OwnRoute(Node& node) : node_(node) {}

@@ -3,6 +3,9 @@
 // reprieve if a monitor there hears the host, or if the site has no monitor at all. Any majority that a
 // steward sees then has a site that speaks for the host. Reprieves from a majority are therefore as good as a
 // lease in etcd.
+//
+// A forwarder that has been removed does not know it, and one that hears no monitor may only be out of their
+// way. So whoever can give a reprieve tells the monitors, and no steward's wait ends while they hear of it.
 #pragma once
 
 #include "fabric/node.h"
@@ -16,9 +19,11 @@ class ReprieveGrounds {
     if (!hold || now - noted_at_ >= kDeadAfter) since_ = now;
     noted_at_ = now;
   }
+  // They have held for a while, so a reprieve has been given or is coming.
+  bool hold(Time now) const { return now - since_ >= kDeadAfter && now - noted_at_ < kDeadAfter; }
   void answer(Node& node, Peer& host, const msg::Plea& plea) const {
     node.peers.hear_of(plea.roll, plea.sites);
-    if (node.now() - since_ >= kGroundsHoldFor && node.now() - noted_at_ < kDeadAfter)
+    if (node.now() - since_ >= kGroundsHoldFor && hold(node.now()))
       node.transport.send(host, msg::Reprieve{plea.sent, node.peers.roll_call(), sites_of(node)});
   }
   void serialize(Archive& archive) { archive(since_, noted_at_); }

@@ -138,9 +138,9 @@ void RetirementWaits::on_get_waits(Peer& from, const msg::GetWaits& question) {
     answer.waits.clear();
   };
   for (const auto& [host, absence] : absences_)
-    add(host, msg::WaitFor::kSilence, absence.since, absence.lease);
+    add(host, msg::WaitFor::kSilence, std::max(absence.since, vouched_at_), absence.lease);
   for (const auto& [host, dismissal] : dismissals_)
-    add(host, msg::WaitFor::kFence, dismissal.untouched_since);
+    add(host, msg::WaitFor::kFence, std::max(dismissal.untouched_since, vouched_at_));
   for (const auto& [host, since] : known_retired_since_) add(host, msg::WaitFor::kLastPackets, since);
   if (!answer.waits.empty()) node_.transport.send(from, answer);
 }
@@ -175,8 +175,8 @@ void RetirementWaits::retire_and_forget(bool leads_fabric) {
 
   size_t writes = 0;
   for (const auto& [host, absence] : absences_) {
-    if (now - absence.since >= kRetireAfter && node_.peers.health(host) == Health::kDead &&
-        writes++ < kWritesPerSecond)
+    if (now - std::max(absence.since, vouched_at_) >= kRetireAfter &&
+        node_.peers.health(host) == Health::kDead && writes++ < kWritesPerSecond)
       ports_.change_membership(RetireHost{.host = host, .silent_since = absence.lease, .roll = timed_roll_});
   }
   for (const Retirement& retirement : node_.peers.membership()->retired) {
@@ -185,7 +185,7 @@ void RetirementWaits::retire_and_forget(bool leads_fabric) {
     // It should have stopped by now, but forwarders that run on after their removal may keep it in touch.
     if (node_.clocks.awake() - untouched_since >= kFenceAfter)
       node_.transport.tell_retired(retirement.host, *retirement.may_run_at);
-    const bool is_fenced = now - untouched_since >= kRetireAfter;
+    const bool is_fenced = now - std::max(untouched_since, vouched_at_) >= kRetireAfter;
     if ((is_fenced || has_successor(retirement)) && writes++ < kWritesPerSecond)
       ports_.change_membership(RetireHost{.host = retirement.host, .has_stopped = true, .roll = timed_roll_});
   }

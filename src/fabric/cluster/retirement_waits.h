@@ -17,13 +17,17 @@ class RetirementWaits {
   void stop();
   void follow_roll();
   void follow_health();
+  // It may have kept any host running until then.
+  void note_voucher(Time heard_at) { vouched_at_ = std::max(vouched_at_, heard_at); }
   // Begins the waits of the hosts that have died or been retired since the last call.
   void advance();
   // Writes the steps whose waits are over. Call advance() first.
   void retire_and_forget(bool leads_fabric);
   void on_get_waits(Peer& from, const msg::GetWaits& question);
   void on_waits(const msg::Waits& answer);
-  void serialize(Archive& archive) { archive(absences_, dismissals_, known_retired_since_, timed_roll_); }
+  void serialize(Archive& archive) {
+    archive(absences_, dismissals_, known_retired_since_, timed_roll_, vouched_at_);
+  }
 
  private:
   struct Absence {
@@ -52,7 +56,8 @@ class RetirementWaits {
   std::optional<Time> timing_since_;
   Revision timed_roll_ = Revision::kNone;
   uint64_t changes_seen_ = 0;
-  std::map<NodeId, Absence> absences_;  // On the awake clock, like the next two.
+  Time vouched_at_{};  // On the awake clock, like the times in the next three.
+  std::map<NodeId, Absence> absences_;
   std::map<NodeId, Dismissal> dismissals_;
   std::map<NodeId, Time> known_retired_since_;
 };

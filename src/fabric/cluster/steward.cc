@@ -47,6 +47,7 @@ Time Steward::tick() {
     return Time::max();
   }
   waits_.follow_roll();
+  waits_.note_voucher(monitor_.voucher_heard_at());
   if (seats_timer_.due(node_.now()) && !node_.peers.is_outsider()) {
     change_roll_and_panels();
     move_seats(leads_site() ? Duration{} : kStandInForSiblingAfter);

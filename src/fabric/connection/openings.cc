@@ -88,6 +88,8 @@ bool Openings::is_better_repeated(const Opening& opening) const {
 }
 
 bool Openings::leave_for_repeat(Opening& opening) {
+  // The repeat has gone to another forwarder, and a third SYN would be too late.
+  if (node_.now() >= opening.answer.received + kClientRetriesAfter) return false;
   answers_.release(opening.key, opening.answer);
   if (!admission_.defer(opening.key, opening.answer)) return false;
   // The repeat may come to any site, and must not be left again. The round's votes may be what is held up.

@@ -108,9 +108,18 @@ void Cases::close(Case& open_case, Counter backlog_cause) {
   erase(open_case);
 }
 
-void Cases::watch_own_route() {
-  if (!std::exchange(route_lowered_, own_route_.is_lowered()) && route_lowered_)
-    router_settles_at_ = node_.now() + kRouterTakes + 2 * kBeat;
+// A site that has come back raises its route, and takes its players back even if it is cut off again by then.
+void Cases::watch_routes() {
+  const auto unsettle = [&](Duration changes_in) {
+    router_settles_at_ = std::max(router_settles_at_, node_.now() + changes_in + kRouterTakes + 2 * kBeat);
+  };
+  if (!std::exchange(route_lowered_, own_route_.is_lowered()) && route_lowered_) unsettle({});
+  for (SiteId site = 0; site < node_.settings.sites; ++site) {
+    const bool is_alive = node_.peers.site_alive(site);
+    if (is_alive && missed_.has(site))
+      unsettle(std::max(wait_after_cut(node_.peers.site_trouble(site)), Duration{}));
+    missed_.set(site, !is_alive);
+  }
 }
 
 }  // namespace ff

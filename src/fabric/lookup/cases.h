@@ -34,13 +34,13 @@ class Cases : private Pending<Case, true> {
   // Asks the homes afresh, about the latest evidence.
   void go_wide(Case& open_case, bool bars = false);
 
-  void watch_own_route();
-  // By then the router has followed the last lowering of this forwarder's route.
+  void watch_routes();
+  // By then the router has followed the last change of a route that this forwarder knows of.
   Time router_settles_at() const { return router_settles_at_; }
 
   void serialize(Archive& archive) {
     Pending::serialize(archive, [&](Case& open_case) { open_case.serialize(archive, budget_); });
-    archive(route_lowered_, router_settles_at_);
+    archive(route_lowered_, missed_, router_settles_at_);
   }
 
  private:
@@ -52,6 +52,7 @@ class Cases : private Pending<Case, true> {
   BacklogBudget& budget_;
   const OwnRoute& own_route_;
   bool route_lowered_ = false;
+  SiteSet missed_;
   Time router_settles_at_{};
 };
 

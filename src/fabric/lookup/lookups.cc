@@ -371,7 +371,7 @@ void Lookups::look_up_client(const PendingResets::Sighting& client) {
 }
 
 Time Lookups::tick() {
-  cases_.watch_own_route();
+  cases_.watch_routes();
   dates_.ask();
   const Time resets_due = resets_.tick();
   const Time passed_due =

@@ -22,8 +22,9 @@ bool differs_beyond_pass(const LentExit& a, const LentExit& b) {
 }  // namespace
 
 void ReplySender::send_to_player(const IpAddress& player, Bytes packet) {
-  if (has_news_) review();
   const uint32_t share = share_of(player);
+  // An agent that has just started may know only the forwarder that has sent it this player.
+  if (has_news_ || choice_.exit_of(share) == nullptr) review();
   const ExitChoice::Candidate* exit = choice_.exit_of(share);
   if (exit == nullptr) return node_.counters.add(Counter::kDropNoRoute);
   const uint32_t pass = fresh_pass(*exit);

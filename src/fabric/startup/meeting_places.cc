@@ -26,13 +26,13 @@ bool MeetingPlaces::hears_every_site() const {
   });
 }
 
-void MeetingPlaces::ask_around() {
+void MeetingPlaces::ask_around(bool reprieves) {
   if (!questions_.due(node_.now())) return;
   for (const SiteMembers& site : node_.peers.membership()->sites) {
     for (const ForwarderRecord& forwarder : *site.forwarders) {
       if (forwarder.node.id == node_.self.id) continue;
       unanswered_since_.try_emplace(forwarder.node.id, node_.clocks.awake());
-      node_.transport.send(forwarder.node.id, msg::Present{false});
+      node_.transport.send(forwarder.node.id, msg::Present{false, reprieves});
     }
   }
 }

@@ -18,7 +18,7 @@ class MeetingPlaces {
 
   // These two need a membership.
   bool hears_every_site() const;
-  void ask_around();
+  void ask_around(bool reprieves);
   void forget_all() { unanswered_since_.clear(); }
   void on_present(Peer& from, const msg::Present& present);
 

@@ -66,11 +66,9 @@ struct StartupForwarder::Speaker {
     const bool is_stranded = lacks_help() && !has_read_etcd() && has_run_for(kMonitorsSpeakWithin);
     if (is_stranded && beat.host && beat.known != Revision::kNone) roster.on_heartbeat(from);
   }
-  // Monitors send nothing to a forwarder that has been removed, so a host of the site must say that it has
-  // none.
   void on(Peer& from, const msg::Plea& plea) {
     if (node.peers.membership() == nullptr) return;
-    if (from.info.site == node.self.site) vacancy.note(!plea.has_monitor, node.now());
+    vacancy.note(true, node.now());
     vacancy.answer(node, from, plea);
   }
   void on(Peer& from, const msg::Roster& piece) { roster.on_piece(from, piece); }
@@ -206,7 +204,9 @@ struct StartupForwarder::Speaker {
     refusals.tick();
     may_reset = is_alone() && places.hears_every_site();
     may_reset ? stuck.tick() : stuck.forget_all();
-    fetches_routes() && has_run_for(kMonitorsSpeakWithin) ? places.ask_around() : places.forget_all();
+    const bool reprieves = vacancy.hold(node.now());
+    const bool asks = reprieves || (fetches_routes() && has_run_for(kMonitorsSpeakWithin));
+    asks ? places.ask_around(reprieves) : places.forget_all();
     const Time pieces_due = move_pieces();
     if (!fetches_routes()) return pieces_due;
     return std::min(pieces_due, has_run_for(kMonitorsSpeakWithin) ? routes.ask_agents()

@@ -229,8 +229,9 @@ void ReplyTest::review() {
   uint64_t failed = 0;
   uint64_t sound = 0;
   for (Test& test : tests_) {
-    if (node_.now() - test.missed_at > kMissesLast) test.misses = 0;
+    // Only a probe that gets out clears an exit. With few sites left, its misses may no longer be provable.
     if (test.exit != NodeId::kNone) continue;
+    if (node_.now() - test.missed_at > kMissesLast) test.misses = 0;
     if (test.misses >= kMissesOfASuspicion && receipts_.has_proof(test.source.address))
       test.note_proven(node_.now(), kClientsProofLasts);
     is_suspicious_ |= test.misses >= kMissesOfASuspicion && !test.has_failed();

@@ -455,11 +455,31 @@ uint64_t Transport::sequence_at(Duration wall_clock) {
 NodeId Transport::receiver_of(Bytes datagram) {
   const auto result = sealer_.open(datagram);
   const auto* opened = std::get_if<Opened>(&result);
-  if (opened == nullptr) return NodeId::kNone;
-  const uint16_t destination = opened->header.destination;
-  const bool is_ours = destination == 0 || destination == digest_of(self_.address) ||
-                       destination == digest_of(self_.wan_address);
-  return is_ours ? opened->header.to : NodeId::kNone;
+  return opened != nullptr && is_to_our_address(opened->header) ? opened->header.to : NodeId::kNone;
+}
+
+bool Transport::is_to_our_address(const Header& header) const {
+  return header.destination == 0 || header.destination == digest_of(self_.address) ||
+         header.destination == digest_of(self_.wan_address);
+}
+
+// The datagram is dropped, since its sender has missed news of its own id or of ours. But rule 10 must hold
+// for just such nodes. A host that pleads with a predecessor learns our id from any datagram.
+void Transport::heed_outdated_sender(const Opened& datagram) {
+  const Header& header = datagram.header;
+  const NodeInfo sender{header.from, header.site, datagram.sender, datagram.sender};
+  msg::read_all(datagram.body, [&]<typename Message>([[maybe_unused]] const Message& message) {
+    if constexpr (std::is_same_v<Message, msg::Present>) {
+      if (message.reprieves) note_voucher();
+    } else if constexpr (std::is_same_v<Message, msg::Report>) {
+      if (peers_.retired(sender.id) &&
+          !registered_at_address(peers_, sender.site, sender.address, self_.site))
+        note_voucher();
+    } else if constexpr (std::is_same_v<Message, msg::Plea>) {
+      Peer* host = header.to < self_.id && is_to_our_address(header) ? peers_.learn(sender, false) : nullptr;
+      if (host != nullptr) send(*host, msg::Introduce{self_});
+    }
+  });
 }
 
 bool Transport::answer_if_probe(Bytes datagram) {
@@ -479,9 +499,10 @@ std::optional<Letter> Transport::open(Bytes datagram) {
   const auto result = sealer_.open(datagram);
   if (const auto* why = std::get_if<Unopened>(&result)) return drop(counter_for(*why));
   const auto& [header, sender, body] = std::get<Opened>(result);
-  if (header.to != self_.id) return drop(Counter::kDatagramMisaddressed);
-
-  Peer* from = peers_.learn({header.from, header.site, sender, sender}, false);
+  const bool is_ours = header.to == self_.id;
+  Peer* from = is_ours ? peers_.learn({header.from, header.site, sender, sender}, false) : nullptr;
+  if (from == nullptr) heed_outdated_sender(std::get<Opened>(result));
+  if (!is_ours) return drop(Counter::kDatagramMisaddressed);
   if (from == nullptr) {
     // A startup forwarder speaks under its predecessor's id until it hears of its own, which others may read
     // first. The players' packets that it passes on are dated, so a replay of them soon counts for nothing.

@@ -126,6 +126,10 @@ class Transport {
   void ping(Peer& to, const msg::PortsUsed& question);
   // A retired host is no peer. At most once a millisecond.
   void tell_retired(NodeId host, const Endpoint& address);
+  // Rule 10. A voucher is a forwarder whose word may keep a host running, though no report of it is read: a
+  // monitor that has been removed, or a startup forwarder that gives reprieves. On the awake clock.
+  Time voucher_heard_at() const { return voucher_heard_at_; }
+  void note_voucher() { voucher_heard_at_ = clocks_.awake(); }
   const Endpoint& endpoint_of(const Peer& peer) const;
   const TunnelTokens& tokens() const { return tokens_; }
 
@@ -193,6 +197,8 @@ class Transport {
                   size_t bytes = 0);
   void send_report(Peer& to, const msg::Arrivals& report, bool goes_round);
   bool answer_if_probe(Bytes datagram);
+  bool is_to_our_address(const Header& header) const;
+  void heed_outdated_sender(const Opened& datagram);
   template <typename Wanted>
   void dispatch_all(Wanted wanted);
   Time flush_until(Time limit);
@@ -217,6 +223,7 @@ class Transport {
   size_t reports_sent_round_ = 0;
   TokenBucket spare_pings_{20, 20};
   Time flush_at_{};
+  Time voucher_heard_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
   std::vector<std::unique_ptr<Batch>> open_;
   std::vector<std::unique_ptr<Batch>> spare_;

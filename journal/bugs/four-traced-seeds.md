@@ -1,0 +1,12 @@
+# Two wrong resets and two late answers, traced
+
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| 300000189 | A site had just woken from a pause and raised its route when the fabric split evenly. The router took a client there, where it was served, and back. Its first ingress doubted a pause only after lowering its *own* route. | Any site's return unsettles the router too. A sparse client in a split that follows a return is reset later. | `Visits.ResetNobodyJustAfterASiteHasReturned`: 42 resets before. |
+| 300000806 | An exit's misses lapsed after 10 s, but its older proof never did. With two sites left no new miss could be proved, so the host went back to an exit behind a source check. | Only a probe that gets out clears an exit. | `Exits.ThatHaveFailedAreLeftUntilAProbeGetsOut` |
+| 300000614, 300006727, 400002809, 400003033 | A restarted agent chose its exits only with a beat, and dropped the SYN-ACK that came before. | It chooses at once, and the ingress that has sent the SYN will do. | `Exits.AnAgentThatHasJustStartedSendsItsFirstReplies`, which was an expected failure. |
+| 300005621 | A held-up forwarder left a SYN for its repeat when it was 1.4 s old. The repeat had gone to a sibling, which did the same. | No SYN older than its client's first timeout is left. | The seed alone. |
+
+Seed 300009550, in which a forwarder was not announced again within the judge's time, is inferred to be the known issue `lossy-site-returns-late`: a replay with other draws showed that forwarder taking the run's many brief cuts for lossy links.
+
+Seed 400001843 was the judge's fault. It kept the roll in 16 bits, so with 31 sites it missed that a majority had lost the host.
