@@ -1,29 +1,18 @@
-// What every state machine of a forwarder or an agent shares.
+// All that the state machines of a forwarder or an agent share: what the node knows, and its ways to act.
 #pragma once
 
-#include "fabric/base/live_services.h"
-#include "fabric/base/load.h"
 #include "fabric/base/notifier.h"
-#include "fabric/limits/rules.h"
+#include "fabric/knowledge.h"
 #include "fabric/transport/transport.h"
-#include "table/key.h"
 #include "wire/kernel_echo.h"
 
 namespace ff {
 
-struct Node {
+struct Node : Knowledge {
   Node(Settings given, const NodeInfo& info, uint32_t life, Ports& outside, Time start)
-      : settings(std::move(given)),
-        self(info),
+      : Knowledge(std::move(given), info, life, start),
         ports(outside),
-        first_id((uint64_t{life} << 40) + 1),
-        hasher(settings.keys.hash_seed, settings.shards, settings.networks),
-        clocks(start),
-        peers(settings, self, clocks),
-        lanes(settings, self, peers),
         transport(settings, self, life, clocks, peers, lanes, ports, counters) {}
-
-  Time now() const { return clocks.now(); }
 
   // Asks whoever named a node that we do not know for its address.
   void ask_about(NodeId named, Peer& namer) {
@@ -60,20 +49,9 @@ struct Node {
                     Named{"datagrams_named", datagrams_named_});
   }
 
-  Settings settings;  // Only `services` and `peers` change it.
-  const NodeInfo self;
   Ports& ports;
-  const uint64_t first_id;  // Of its requests, so that no answer to an earlier process matches one.
-  const Hasher hasher;
-  Clocks clocks;
-  LiveServices services{settings, clocks};
-  Load load{clocks};
-  Counters counters;
-  Peers peers;
-  Lanes lanes;
   Transport transport;
   Notifier notifier{settings.services, ports, counters, clocks.now()};
-  Rules rules{settings, services};
 
  private:
   uint32_t datagrams_named_ = 0;

@@ -177,7 +177,7 @@ TEST_P(CarriedVotes, ByDepositsAndTheirKeepersHandover) {
   std::vector<fuzzing::TableMemory> room(HoldTable::bytes_for(settings) / sizeof(fuzzing::TableMemory) + 1);
   HoldTable table({reinterpret_cast<uint8_t*>(room.data()), HoldTable::bytes_for(settings)}, settings,
                   {.owner = agent.self.id});
-  Deposits keeper(agent, table);
+  Deposits keeper(agent, agent.transport, agent.clocks, table);
   home.depositor().leave();
   const size_t pages = run_and_read<msg::Deposit>(
       [&](const msg::Deposit& deposit) { keeper.on_deposit(*agent.peers.find(node.self.id), deposit); });
@@ -185,7 +185,7 @@ TEST_P(CarriedVotes, ByDepositsAndTheirKeepersHandover) {
 
   Archive saving;
   keeper.serialize(saving);
-  Deposits successor(agent, table);
+  Deposits successor(agent, agent.transport, agent.clocks, table);
   Archive{saving.saved()}(successor);
   for (const Deposits* deposits : {&keeper, &successor}) {
     VoteList found;

@@ -296,11 +296,13 @@ TEST(Rebuild, NamesTheHostsThatItWaitsFor) {
 }
 
 // The next holders are seated, but crash before they have read the deposits.
-TEST(Deposits, OutlastCrashesInQuickSuccession) {
+TEST(Ledgers, OutlastCrashesInQuickSuccession) {
   for (const size_t forwarders : {1, 3}) {
     for (const Duration life : {50ms, 100ms, 170ms, 250ms, 400ms}) {
       SCOPED_TRACE(fmt::format("{} {}", forwarders, life / 1ms));
-      DepositStage stage(3, forwarders);
+      Plan plan = DepositStage::plan(3, forwarders, 40ms);
+      plan.ledgers = true;
+      DepositStage stage(plan);
       stage.lost_host().power_off();
       stage.run_for(3s);
       for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(life);
@@ -310,8 +312,8 @@ TEST(Deposits, OutlastCrashesInQuickSuccession) {
   }
 }
 
-// Its heirs copy from the other sites, and never read the deposits that they have taken on.
-TEST(Deposits, AreWithdrawnByTheirHeirsWhenTheHostReturns) {
+// The next holders copy from the other sites, and never read their predecessors' deposits.
+TEST(Deposits, AreWithdrawnByTheNextHoldersWhenTheHostReturns) {
   Plan plan = DepositStage::plan(3, 1, 40ms);
   plan.kind = Kind::kMixed;  // Its outages may be long enough to end connections.
   DepositStage stage(plan);

@@ -33,23 +33,23 @@ void AddressProofs::on_deferred(const Flow& flow, Bytes syn, Time received) {
 
 void AddressProofs::ask_home(Deferred deferred) {
   const NodeId home = seats_.holder(address_of(deferred.flow).shard, node_.self.site);
-  if (home != node_.self.id) node_.transport.send(home, msg::IsProven{deferred.flow});
+  if (home != node_.self.id) transport_.send(home, msg::IsProven{deferred.flow});
   const uint32_t isn = parse_packet(deferred.syn, Direction::kToServer).seq;
   const NodeId isns_home = seats_.holder(attempt_of(deferred.flow, isn).shard, node_.self.site);
-  if (isns_home != node_.self.id) node_.transport.send(isns_home, msg::Resent{deferred.flow, isn, true});
+  if (isns_home != node_.self.id) transport_.send(isns_home, msg::Resent{deferred.flow, isn, true});
   deferred.due = node_.now() + kBeat;
   asked_.push_back(std::move(deferred));
 }
 
 void AddressProofs::on_question(Peer& from, const msg::IsProven& question) {
-  if (has(question.flow)) node_.transport.send(from, msg::Proven{question.flow});
+  if (has(question.flow)) transport_.send(from, msg::Proven{question.flow});
 }
 
 void AddressProofs::on_resent(Peer& from, const msg::Resent& resent) {
   if (!resent.is_question) {
     proven_.add(attempt_of(resent.flow, resent.isn), 0, node_.now());
   } else if (is_resent(resent.flow, resent.isn)) {
-    node_.transport.send(from, msg::Resent{resent.flow, resent.isn});
+    transport_.send(from, msg::Resent{resent.flow, resent.isn});
   }
 }
 
@@ -79,7 +79,7 @@ Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
       open(key, syn, next.received);
     } else {
       // The SYN may be a late copy, and a SYN-ACK would harm an open connection.
-      node_.notifier.challenge(key.flow, syn.seq - distance(key));
+      notifier_.challenge(key.flow, syn.seq - distance(key));
     }
   }
   return std::min(due(unasked_), due(asked_));

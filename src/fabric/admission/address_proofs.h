@@ -17,7 +17,8 @@ namespace ff {
 
 class AddressProofs {
  public:
-  AddressProofs(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+  AddressProofs(const Knowledge& node, Transport& transport, Notifier& notifier, Seats& seats)
+      : node_(node), transport_(transport), notifier_(notifier), seats_(seats) {}
 
   // The places for repeated SYNs are running out.
   void note_shortage() { challenges_until_ = node_.now() + kChallengesFor; }
@@ -57,7 +58,9 @@ class AddressProofs {
   Key attempt_of(const Flow& flow, uint32_t isn) const;
   void ask_home(Deferred deferred);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
+  Notifier& notifier_;
   Seats& seats_;
   std::deque<Deferred> unasked_;
   std::deque<Deferred> asked_;

@@ -14,8 +14,11 @@ constexpr size_t kLeastWindow = 1024;
 
 }  // namespace
 
-AdmissionControl::AdmissionControl(Node& node, Seats& seats, const Votes& votes, AnswerTimer& answers)
+AdmissionControl::AdmissionControl(const Knowledge& node, Transport& transport, Counters& counters,
+                                   Notifier& notifier, Seats& seats, const Votes& votes, AnswerTimer& answers)
     : node_(node),
+      counters_(counters),
+      notifier_(notifier),
       seats_(seats),
       votes_(votes),
       answers_(answers),
@@ -24,8 +27,8 @@ AdmissionControl::AdmissionControl(Node& node, Seats& seats, const Votes& votes,
              Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)},
              Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)},
              Lines{WaitingLine(kFirstUdpLineRoom), WaitingLine(kLineRoom), WaitingLine(0)}},
-      proofs_(node, seats),
-      guard_(node, seats) {}
+      proofs_(node, transport, notifier, seats),
+      guard_(node, transport, counters, seats) {}
 
 AdmissionControl::Kind AdmissionControl::kind_of(const Flow& flow) const {
   if (guard_.is_familiar(flow)) return flow.is_tcp() ? kFamiliarTcp : kFamiliarUdp;
@@ -155,7 +158,7 @@ Time AdmissionControl::serve_lines(absl::FunctionRef<bool(uint64_t)> waits,
 void AdmissionControl::turn_away_syn(const Key& key, const Answer& answer, Bytes syn) {
   const bool may_help = shares_.syns_look_forged() || real_deferrals_.take(node_.now());
   if (!may_help || !answers_.may_defer(answer) || !defer(key, answer))
-    return node_.notifier.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
+    return notifier_.refuse(key.flow, answer.isn, msg::Refusal::kBusy);
   proofs_.on_deferred(key.flow, syn, answer.received);
 }
 
@@ -166,7 +169,7 @@ bool AdmissionControl::may_borrow_at_gate(const Flow& flow, const msg::NoPlace& 
 
 bool AdmissionControl::defer(const Key& key, const Answer& answer) {
   if (!first_tries_.add(key, answer.isn, node_.now())) return false;
-  node_.counters.add(Counter::kDeferredSyns);
+  counters_.add(Counter::kDeferredSyns);
   answers_.defer(key, answer);
   guard_.expect_again(key.flow);
   return true;

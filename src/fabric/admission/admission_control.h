@@ -18,7 +18,8 @@ namespace ff {
 
 class AdmissionControl {
  public:
-  AdmissionControl(Node& node, Seats& seats, const Votes& votes, AnswerTimer& answers);
+  AdmissionControl(const Knowledge& node, Transport& transport, Counters& counters, Notifier& notifier,
+                   Seats& seats, const Votes& votes, AnswerTimer& answers);
 
   // A first packet has come.
   void prefetch(const Key& key) { first_tries_.prefetch(key, node_.now()); }
@@ -97,7 +98,9 @@ class AdmissionControl {
   bool has_time(const Answer& answer) const;
   bool may_pass_flood(const Flow& flow, const Answer& answer);
 
-  Node& node_;
+  const Knowledge& node_;
+  Counters& counters_;
+  Notifier& notifier_;
   const Seats& seats_;
   const Votes& votes_;
   AnswerTimer& answers_;

@@ -8,7 +8,7 @@ constexpr Duration kLearnsOfOldFailuresWithin = 600ms;  // Of a forwarder's star
 constexpr Duration kSlackWhenBusy = 100ms;
 constexpr Duration kPatience = kSynAnsweredWithin - kSlackWhenBusy;
 
-Duration farthest_round_trip(const Node& node) {
+Duration farthest_round_trip(const Knowledge& node) {
   Duration farthest{};
   for (SiteId site = 0; site < node.settings.sites; ++site) {
     if (!node.peers.membership()->is_closed(site))
@@ -18,7 +18,7 @@ Duration farthest_round_trip(const Node& node) {
 }
 
 // An agent in another site if there is one, since a site's nodes may fail together.
-const Peer* choose_backstop(const Node& node, NodeId silent_host) {
+const Peer* choose_backstop(const Knowledge& node, NodeId silent_host) {
   if (!node.settings.takes(Shortcut::kBackstop)) return nullptr;
   const Peer* silent = node.peers.find(silent_host);
   for (size_t step = 1; step <= node.settings.sites; ++step) {
@@ -69,12 +69,12 @@ void AnswerTimer::leave_with_backstop(const Key& key, Answer& answer, NodeId sil
 void AnswerTimer::send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due) {
   const Time leaves_agent = due - node_.peers.round_trip(agent) / 2;
   const auto within_ms = static_cast<uint16_t>(to_ms(std::max(leaves_agent - node_.now(), Duration{})));
-  node_.transport.send(agent.info.id, msg::Owed{key.flow, isn, within_ms, false});
+  transport_.send(agent.info.id, msg::Owed{key.flow, isn, within_ms, false});
 }
 
 void AnswerTimer::release(const Key& key, Answer& answer) {
   if (const NodeId agent = std::exchange(answer.backstop, NodeId::kNone); agent != NodeId::kNone)
-    node_.transport.send(agent, msg::Owed{key.flow, answer.isn, 0, true});
+    transport_.send(agent, msg::Owed{key.flow, answer.isn, 0, true});
 }
 
 bool AnswerTimer::has_seen_all_syns() const {
@@ -93,7 +93,7 @@ bool AnswerTimer::is_better_repeated(const Answer& answer) const {
   const bool held_up =
       own_route_.last_resort() ? !node_.peers.isolated() : any_failure_ >= came - kSuspectAfter;
   // Chance may have taken the SYN before this one, or take the next, and a third comes too late.
-  if (!held_up || answer.repeated || node_.transport.links_are_lossy()) return false;
+  if (!held_up || answer.repeated || transport_.links_are_lossy()) return false;
   // The SYN before this one would have been sent before any of the failures.
   const bool is_first = first_failure_ - kFailureKnownWithin > came - kClientRetriesAfter ||
                         last_failure_ < came - kResendsFollowFor;

@@ -26,8 +26,13 @@ struct Answer {
 
 class AnswerTimer {
  public:
-  AnswerTimer(Node& node, const RouteFetch& route_fetch, const OwnRoute& own_route)
-      : node_(node), route_fetch_(route_fetch), own_route_(own_route), running_since_(node.clocks.awake()) {}
+  AnswerTimer(const Knowledge& node, Transport& transport, const RouteFetch& route_fetch,
+              const OwnRoute& own_route)
+      : node_(node),
+        transport_(transport),
+        route_fetch_(route_fetch),
+        own_route_(own_route),
+        running_since_(node.clocks.awake()) {}
 
   // Whether an outage may have lost a SYN that was sent before one that came then.
   bool follows_an_outage(Time received) const;
@@ -66,7 +71,8 @@ class AnswerTimer {
   bool may_follow_a_lost_syn(const Answer& answer) const;
   void send_owed(const Peer& agent, const Key& key, uint32_t isn, Time due);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   const RouteFetch& route_fetch_;
   const OwnRoute& own_route_;
   Outages outages_{node_};

@@ -29,7 +29,7 @@ bool Backstop::has_failed(NodeId ingress) const {
 Time Backstop::tick(bool fresh_view) {
   return answers_.run(node_.now(), [&](OwedAnswer& answer) {
     if (!fresh_view || has_failed(answer.ingress)) {
-      node_.notifier.refuse(answer.key.flow, answer.isn, Counter::kRefusedBackstop);
+      notifier_.refuse(answer.key.flow, answer.isn, Counter::kRefusedBackstop);
     } else if (!std::exchange(answer.overdue, true)) {
       return answers_.schedule(answer, node_.now() + kFailureKnownWithin);
     }

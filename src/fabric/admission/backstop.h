@@ -5,14 +5,15 @@
 // ends no other attempt, and an open connection ignores it.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/base/notifier.h"
+#include "fabric/knowledge.h"
 #include "table/pending.h"
 
 namespace ff {
 
 class Backstop {
  public:
-  explicit Backstop(Node& node) : node_(node) {}
+  Backstop(const Knowledge& node, Notifier& notifier) : node_(node), notifier_(notifier) {}
 
   void on_owed(const Peer& ingress, const msg::Owed& owed);
   Time tick(bool fresh_view);
@@ -30,7 +31,8 @@ class Backstop {
 
   bool has_failed(NodeId ingress) const;
 
-  Node& node_;
+  const Knowledge& node_;
+  Notifier& notifier_;
   Pending<OwedAnswer, true> answers_{node_.hasher};
 };
 

@@ -87,7 +87,7 @@ bool FloodGuard::sheds_new_udp_flow(const Flow& flow, size_t packets) {
   if (passes(kNewFlow, SlotKey::of(flow))) return false;
   // One that has sent more has had its second try already.
   if (packets > 1 && passes(kNewFlow, SlotKey::of(flow))) return false;
-  node_.counters.add(Counter::kDropFlood, packets);
+  counters_.add(Counter::kDropFlood, packets);
   return true;
 }
 
@@ -125,7 +125,7 @@ void FloodGuard::take_stock(Kind kind, double seconds, uint64_t dropped) {
   uint64_t shed = 0;
   for (const FloodSieve::Shed& of_core : sieve_->shed) shed += load_once(of_core.packets[kind]);
   shed -= std::exchange(traffic.shed, shed);
-  if (kind != kNewFlow) node_.counters.add(Counter::kDropFlood, shed);
+  if (kind != kNewFlow) counters_.add(Counter::kDropFlood, shed);
   follow(traffic.offered, static_cast<double>(passed + shed), seconds);
 
   // Segments and datagrams are mostly of connections that have moved or rested. The others are vain unless
@@ -200,7 +200,7 @@ void FloodGuard::exchange_networks() {
 
 // Only a new forwarder is told what others have told us, or no network would ever be forgotten.
 void FloodGuard::on_get_networks(Peer& from, const msg::GetNetworks& question) {
-  list_networks(question.is_new, [&](const msg::Networks& part) { node_.transport.send(from, part); });
+  list_networks(question.is_new, [&](const msg::Networks& part) { transport_.send(from, part); });
 }
 
 void FloodGuard::on_networks(const msg::Networks& part) {
@@ -232,7 +232,7 @@ void FloodGuard::tick(bool flows_wait) {
 
   uint64_t dropped = 0;
   for (const Counter cause : {Counter::kDropUnknownTuple, Counter::kDropNoService, Counter::kDropMalformed})
-    dropped += node_.counters[cause];
+    dropped += counters_[cause];
   dropped -= std::exchange(dropped_, dropped);
   const Duration waited = std::exchange(least_wait_, Duration::max());
   const bool is_behind = node_.load.behind() || (waited != Duration::max() && waited >= kStandingQueue);

@@ -23,7 +23,8 @@ struct SieveMemory {
 
 class FloodGuard {
  public:
-  FloodGuard(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+  FloodGuard(const Knowledge& node, Transport& transport, Counters& counters, Seats& seats)
+      : node_(node), transport_(transport), counters_(counters), seats_(seats) {}
 
   // Without memory the sieve runs here.
   void use(const SieveMemory& memory);
@@ -99,7 +100,9 @@ class FloodGuard {
   void exchange_networks();
   void list_networks(bool with_others, absl::FunctionRef<void(const msg::Networks&)> send);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
+  Counters& counters_;
   Seats& seats_;
   NetworksByProtocol here_;
   NetworksByProtocol elsewhere_;  // Of other forwarders, whose players may come here at any moment.

@@ -24,7 +24,7 @@ bool Inbox::keep(const Letter& letter) {
     return false;
   }
   if (queued_bytes_ >= kMaxQueuedBytes) {
-    node_.counters.add(Counter::kDatagramInboxFull);
+    counters_.add(Counter::kDatagramInboxFull);
     return true;
   }
   queued_bytes_ += weight_of(letter.body);
@@ -33,12 +33,12 @@ bool Inbox::keep(const Letter& letter) {
 }
 
 void Inbox::take_turn(Read read) {
-  const size_t longest_turn = node_.load.far_behind() ? kShortestTurnBytes : kLongestTurnBytes;
+  const size_t longest_turn = load_.far_behind() ? kShortestTurnBytes : kLongestTurnBytes;
   const size_t turn_bytes =
       std::clamp(to_ms(longest_wait()) * kTurnBytesPerMsWaited, kShortestTurnBytes, longest_turn);
   while (!queue_.empty() && read_bytes_ < turn_bytes) read_bytes_ += read_some(read);
   read_bytes_ = 0;
-  node_.load.note_inbox(longest_wait());
+  load_.note_inbox(longest_wait());
 }
 
 Duration Inbox::longest_wait() const {

@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
@@ -14,7 +14,8 @@ class Inbox {
  public:
   using Read = absl::FunctionRef<void(std::span<const Letter> letters)>;
 
-  explicit Inbox(Node& node) : node_(node) {}
+  Inbox(const Knowledge& node, Counters& counters, Load& load)
+      : node_(node), counters_(counters), load_(load) {}
 
   // False if the letter is to be read at once.
   bool keep(const Letter& letter);
@@ -32,7 +33,9 @@ class Inbox {
   Duration longest_wait() const;
   size_t read_some(Read read);
 
-  Node& node_;
+  const Knowledge& node_;
+  Counters& counters_;
+  Load& load_;
   std::deque<Kept> queue_;
   size_t queued_bytes_ = 0;
   size_t read_bytes_ = 0;  // Since the last turn ended.

@@ -4,13 +4,13 @@
 
 #include <optional>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
 class Lag {
  public:
-  explicit Lag(Node& node) : node_(node) {}
+  Lag(const Knowledge& node, Load& load) : node_(node), load_(load) {}
 
   void on_view(const Peer& from, const msg::View& view) {
     if (from.info.site != node_.self.site) return;
@@ -19,7 +19,7 @@ class Lag {
     if (!late_since_) late_since_ = now;
     if (now - *late_since_ < kStandsFor) return;
     behind_until_ = now + kRecoversIn;
-    node_.load.note_packets(kLongWait);
+    load_.note_packets(kLongWait);
   }
 
   bool behind() const { return node_.clocks.awake() < behind_until_; }
@@ -30,7 +30,8 @@ class Lag {
   static constexpr Duration kStandsFor = 150ms;
   static constexpr Duration kRecoversIn = 250ms;
 
-  Node& node_;
+  const Knowledge& node_;
+  Load& load_;
   std::optional<Time> late_since_;  // These times are on the awake clock.
   Time behind_until_{};
 };

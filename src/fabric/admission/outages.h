@@ -6,13 +6,13 @@
 
 #include <absl/container/btree_map.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
 class Outages {
  public:
-  explicit Outages(const Node& node) : node_(node) {}
+  explicit Outages(const Knowledge& node) : node_(node) {}
 
   // When the latest began, on the awake clock. It may be known only once it has lasted.
   Time latest() const { return latest_; }
@@ -21,7 +21,7 @@ class Outages {
  private:
   void note_new_troubles();
 
-  const Node& node_;
+  const Knowledge& node_;
   absl::btree_map<NodeId, Time> troubled_since_;  // This site's forwarders.
   uint64_t failures_seen_ = 0;
   Time ticked_at_ = node_.now();

@@ -7,7 +7,7 @@ constexpr Duration kPingFor = 2s;
 
 // The usual time follows a link that stays slow. But if no other site can vote before a new flow's answer is
 // due, the slow link is ours.
-bool is_far_from_all(const Node& node) {
+bool is_far_from_all(const Knowledge& node) {
   const Peers& peers = node.peers;
   if (peers.roll_round_trip() < kRefuseFlowAfter || node.clocks.starved() || node.load.inbox_behind())
     return false;
@@ -50,8 +50,8 @@ Time TableDelay::tick() {
     Peer* home = seats_.alive(shard_, site) ? node_.peers.find(seats_.holder(shard_, site)) : nullptr;
     // Every forwarder finds a congested home late, and their questions would keep it so.
     if (home != nullptr && !home->path.is_excused(now)) {
-      node_.transport.send_apart(*home, msg::Ping{to_wire(now)});
-      if (site != node_.self.site && may_lower_route) node_.transport.ping(*home);
+      transport_.send_apart(*home, msg::Ping{to_wire(now)});
+      if (site != node_.self.site && may_lower_route) transport_.ping(*home);
     }
     // One end may be slow on every channel. A busy forwarder that sent its players away would overload the
     // next.

@@ -10,15 +10,16 @@ namespace ff {
 
 class TableDelay {
  public:
-  TableDelay(Node& node, Seats& seats, OwnRoute& own_route)
-      : node_(node), seats_(seats), own_route_(own_route) {}
+  TableDelay(const Knowledge& node, Transport& transport, Seats& seats, OwnRoute& own_route)
+      : node_(node), transport_(transport), seats_(seats), own_route_(own_route) {}
 
   void on_slow_round(ShardId shard);
   void on_pong(Peer& from, const msg::Pong& pong);
   Time tick();
 
  private:
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   Seats& seats_;
   OwnRoute& own_route_;
   ShardId shard_ = 0;

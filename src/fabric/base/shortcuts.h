@@ -18,7 +18,6 @@ namespace ff {
   X(kLeftSyns, "left-syns")                       \
   X(kBackstop, "backstop")                        \
   X(kLastTries, "last-tries")                     \
-  X(kRouteWaiters, "route-waiters")               \
   X(kPacketsToEverySite, "packets-to-every-site") \
   X(kPendingResets, "pending-resets")             \
   X(kFewWitnesses, "few-witnesses")               \
@@ -30,10 +29,8 @@ namespace ff {
   X(kGrid, "grid")                                \
   X(kRelief, "relief")                            \
   X(kFetchedRoutes, "fetched-routes")             \
-  X(kPushedRoutes, "pushed-routes")               \
   X(kDeposits, "deposits")                        \
   X(kLateDeposits, "late-deposits")               \
-  X(kHeirs, "heirs")                              \
   X(kLentLedgers, "lent-ledgers")                 \
   X(kSoleWitnesses, "sole-witnesses")             \
   X(kEarlyVotes, "early-votes")

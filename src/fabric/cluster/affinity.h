@@ -2,7 +2,7 @@
 // so. A round for the address's next flow asks the one in its own site. It is only a hint.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
@@ -15,7 +15,7 @@ inline bool has_affinity(const Settings& settings) {
 }
 
 // Stands for all of the client address's flows to the service, if that has address affinity.
-inline std::optional<Key> address_key(const Node& node, const Flow& flow) {
+inline std::optional<Key> address_key(const Knowledge& node, const Flow& flow) {
   const std::vector<Service>& services = node.settings.services;
   if (!has_affinity(node.settings)) return std::nullopt;
   const std::optional<ServiceId> service = node.services.find(flow);

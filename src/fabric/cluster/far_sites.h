@@ -2,13 +2,13 @@
 // their monitors hear it, and are heard by a quorum.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
 class FarSites {
  public:
-  explicit FarSites(const Node& node) : node_(node) {}
+  explicit FarSites(const Knowledge& node) : node_(node) {}
 
   void on_view(SiteId site, const msg::View& view) {
     if (site != node_.self.site && view.touched != 0 && from_wire(view.touched) > node_.now() - kDeadAfter)
@@ -23,7 +23,7 @@ class FarSites {
   }
 
  private:
-  const Node& node_;
+  const Knowledge& node_;
   std::array<Time, kMaxSites> answered_at_{};  // On the awake clock.
 };
 

@@ -3,7 +3,7 @@
 // its monitors or of its network looks like a cut for a moment, so OwnRoute tells the two apart.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
@@ -12,7 +12,7 @@ constexpr Duration wait_after_cut(Duration length) { return std::min<Duration>(l
 
 class OwnRoute {
  public:
-  explicit OwnRoute(Node& node) : node_(node) {}
+  explicit OwnRoute(const Knowledge& node) : node_(node) {}
 
   void on_local_view();
   void review();
@@ -47,7 +47,7 @@ class OwnRoute {
   void review_touch();
   void review_hearing();
 
-  Node& node_;
+  const Knowledge& node_;
   Time viewed_at_ = Time::max();  // In real time. The others are on the awake clock.
   Time excused_until_{};
   std::optional<Time> out_of_touch_since_;

@@ -3,7 +3,7 @@
 // dead or back.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "membership/panel_plan.h"
 #include "membership/roll_plan.h"
 
@@ -11,7 +11,7 @@ namespace ff {
 
 class PanelWatch {
  public:
-  explicit PanelWatch(const Node& node) : node_(node) {}
+  explicit PanelWatch(const Knowledge& node) : node_(node) {}
 
   // Each beat.
   void observe();
@@ -36,7 +36,7 @@ class PanelWatch {
   void time_round_trip(SiteId id);
   SiteSet dead_for(Duration span) const;
 
-  const Node& node_;
+  const Knowledge& node_;
   std::array<Site, kMaxSites> sites_{};
   std::optional<Time> watched_at_;
   Time anchors_fit_at_ = node_.clocks.awake();

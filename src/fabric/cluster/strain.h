@@ -3,14 +3,14 @@
 // for them. If many are short at once, as in a site's loss at the peak, all carry on.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
 class StrainGauge {
  public:
   // With each beat.
-  msg::Strain measure(const Node& node) {
+  msg::Strain measure(const Knowledge& node) {
     const Duration span = node.now() - std::exchange(measured_at_, node.now()).value_or(node.now());
     const bool is_behind = node.clocks.behind() || node.load.behind();
     const bool has_paused = span > kSuspectAfter;

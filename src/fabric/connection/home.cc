@@ -17,8 +17,8 @@ Home::Home(Node& node, LedgerMemory* ledger)
       votes_(node.hasher, node.clocks, node.settings.max_flows, node.settings.max_udp_flows),
       bookmark_(ledger, node.settings.shards),
       vote_log_(node, seats_, votes_, ledger),
-      transfers_(node, seats_, votes_, vote_log_),
-      route_fetch_(node, seats_, transfers_),
+      transfers_(node, node.transport, node.counters, seats_, votes_, vote_log_),
+      route_fetch_(node, node.transport, seats_, transfers_),
       pages_(node),
       auditor_(node, votes_, last_holds_) {}
 
@@ -102,7 +102,6 @@ void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool 
   const bool may_vote = transfers_.may_vote(shard, propose.flow);
   invariant(seats_.votes(shard) && may_vote && propose.epoch == seats_.epoch(shard),
             "a grant is a well informed voter's, at its own epoch");
-  depositor_.note_grant();
   const bool is_collected = !propose.collectors.empty() && propose.collectors.lowest() < node_.settings.sites;
   grants_.add(runner.info.id, propose.id, may_be_old,
               is_collected ? seats_.holder(shard, propose.collectors.lowest()) : NodeId::kNone);
@@ -141,7 +140,6 @@ void Home::on_routed(Peer& from, const msg::Routed& routed) {
   if (!seats_.mine(key.shard)) return;
   overflowed_ |= !votes_.set_route(key, routed.route, routed.isns);
   node_.ask_about(routed.route.host, from);
-  waiters_.tell(key.flow, routed.route);
 }
 
 void Home::on_finished(const msg::Finished& finished) {
@@ -178,9 +176,7 @@ void Home::on_page(Peer& from, const msg::Page& page) {
     const NodeId host = listed.route.host;
     const bool would_block = !listed.flow.is_tcp() || !node_.peers.stopped(host);
     if (wants_only_routes && would_block && node_.peers.health(host) == Health::kDead) continue;
-    if (!votes_.merge(key_of(node_.hasher, page.shard, listed), listed)) continue;
-    node_.ask_about(listed.route.host, from);
-    if (listed.route.hold != HoldId::kNone) waiters_.tell(listed.flow, listed.route);
+    if (votes_.merge(key_of(node_.hasher, page.shard, listed), listed)) node_.ask_about(host, from);
   }
   transfers_.on_page(from, page);
 }
@@ -224,7 +220,7 @@ void Home::on_read(Peer& from, const msg::Read& read, Channel channel) {
   if (!bars_.heed(from, key.flow, read.bar_ms)) return;
   const bool wide = read.epoch != Revision::kNone;
   if (wide && route_fetch_.inherits(key.shard)) return pass_on_fetched(from, key);
-  msg::Votes answer = hint(from, key);
+  msg::Votes answer = hint(key);
   answer.id = read.id;
   if (wide) answer.sure = seats_.agree(from, key.shard, read.epoch) && is_witness(key.shard);
   channel == Channel::kTunnel ? node_.transport.send_on(channel, from, answer)
@@ -235,7 +231,7 @@ bool Home::is_witness(ShardId shard) const {
   return !woke_at_ && (transfers_.caught_up(shard) || transfers_.knows_the_living(shard));
 }
 
-msg::Votes Home::hint(const Peer& ingress, const Key& key) {
+msg::Votes Home::hint(const Key& key) {
   auditor_.drop_if_ended(key);
   msg::Votes answer{.sure = complete(key.shard), .behind = !transfers_.is_settled(key.shard)};
   votes_.table().each(key, [&](const Vote& vote) {
@@ -249,15 +245,13 @@ msg::Votes Home::hint(const Peer& ingress, const Key& key) {
   votes_.each_buried(key, [&](NodeId host) {
     if (std::ranges::count(answer.votes, host, &Route::host) == 0) answer.votes.push_back({host});
   });
-  if (answer.votes.empty() && answer.behind) waiters_.add(ingress, key.flow);
   return answer;
 }
 
 // It is not the shard's home yet, so its silence about a tuple must not count as a reply.
 void Home::pass_on_fetched(Peer& ingress, const Key& key) {
   const Route route = votes_.best(key);
-  if (route.hold == HoldId::kNone) return waiters_.add(ingress, key.flow);
-  node_.transport.send(ingress, msg::Found{key.flow, route});
+  if (route.hold != HoldId::kNone) node_.transport.send(ingress, msg::Found{key.flow, route});
 }
 
 // A client that is still connecting answers with the same RST, and may yet open.
@@ -316,7 +310,6 @@ bool Home::list(const msg::Copy& copy, msg::Page& whole) {
 }
 
 void Home::tick() {
-  waiters_.tick();
   bars_.tick();
   last_holds_.tick();
   notice_absence();

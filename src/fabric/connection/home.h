@@ -5,7 +5,6 @@
 #include "fabric/connection/grants.h"
 #include "fabric/connection/half_open_holds.h"
 #include "fabric/connection/home_limits.h"
-#include "fabric/connection/route_waiters.h"
 #include "fabric/recovery/depositor.h"
 #include "fabric/recovery/resumption.h"
 #include "fabric/recovery/route_fetch.h"
@@ -46,8 +45,8 @@ class Home {
   // Copies, audits and deposits.
   Time repair();
 
-  // Its votes for the tuple. If it is still copying the shard, the ingress is told of a route that comes.
-  msg::Votes hint(const Peer& ingress, const Key& key);
+  // Its votes for the tuple.
+  msg::Votes hint(const Key& key);
 
   // Whether its votes for the shard count toward a quorum's answer.
   bool is_witness(ShardId shard) const;
@@ -66,8 +65,8 @@ class Home {
 
   // All but the votes' table, which a VoteCopier has carried before.
   void serialize(Archive& archive) {
-    archive(votes_, seats_, vote_log_, transfers_, depositor_, auditor_, waiters_, bars_, overflowed_,
-            cut_off_, in_touch_at_, woke_at_, must_reach_, last_holds_);
+    archive(votes_, seats_, vote_log_, transfers_, depositor_, auditor_, bars_, overflowed_, cut_off_,
+            in_touch_at_, woke_at_, must_reach_, last_holds_);
   }
 
  private:
@@ -102,10 +101,9 @@ class Home {
   RouteFetch route_fetch_;
   PageServer pages_;
   HomeLimits limits_{node_, votes_};
-  LastHolds last_holds_{node_};
+  LastHolds last_holds_{node_, node_.transport};
   Auditor auditor_;
-  Depositor depositor_{node_, seats_, transfers_, votes_, vote_log_, bookmark_};
-  RouteWaiters waiters_{node_};
+  Depositor depositor_{node_, node_.transport, seats_, transfers_, votes_, vote_log_, bookmark_};
   HalfOpenHolds half_open_;
   Grants grants_{node_.transport};
   Bars bars_{node_};

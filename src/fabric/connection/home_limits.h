@@ -2,15 +2,15 @@
 // can fill the homes while every host has room. This says which rounds are not to begin for that reason.
 #pragma once
 
+#include "fabric/knowledge.h"
 #include "fabric/limits/crowding.h"
-#include "fabric/node.h"
 #include "fabric/tables/votes.h"
 
 namespace ff {
 
 class HomeLimits {
  public:
-  HomeLimits(const Node& node, const Votes& votes) : node_(node), votes_(votes) {}
+  HomeLimits(const Knowledge& node, const Votes& votes) : node_(node), votes_(votes) {}
 
   void on_membership(const Membership& membership);
   // For a tuple that has no vote yet.
@@ -28,7 +28,7 @@ class HomeLimits {
   bool has_too_much(const Flow& flow, TableUse use);
   const TableSample& sample_of(Protocol protocol);
 
-  const Node& node_;
+  const Knowledge& node_;
   const Votes& votes_;
   double usable_ = 1;  // How full this table is when those of the site with the fewest homes are full.
   TableSample tcp_{node_.services, node_.rules};

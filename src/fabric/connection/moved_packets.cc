@@ -60,7 +60,7 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
     return ask(*host, moved, packet);
   if (next == nullptr || !node_.peers.alive(*next)) {
     if (Peer* ingress = node_.peers.find(moved.ingress))
-      node_.transport.send(*ingress, msg::Returned{moved.received, NodeId::kNone, home_.hint(*ingress, key),
+      node_.transport.send(*ingress, msg::Returned{moved.received, NodeId::kNone, home_.hint(key),
                                                    moved.packet, moved.name, moved.id});
     return;
   }

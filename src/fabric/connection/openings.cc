@@ -27,8 +27,9 @@ Openings::Openings(const IngressParts& parts, Home& home, HandBack hand_back)
       budget_(parts.budget),
       own_route_(parts.own_route),
       hand_back_(std::move(hand_back)),
-      answers_(parts.node, home.route_fetch(), parts.own_route),
-      admission_(parts.node, parts.seats, home.votes(), answers_) {}
+      answers_(node_, node_.transport, home.route_fetch(), parts.own_route),
+      admission_(node_, node_.transport, node_.counters, node_.notifier, parts.seats, home.votes(),
+                 answers_) {}
 
 bool Openings::has_room(const Key& key, const Answer& answer) {
   return openings_.size() < kMaxOpenings && admission_.has_room(key.flow, answer);

@@ -5,13 +5,13 @@
 
 #include <deque>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
 class OverdueSites {
  public:
-  explicit OverdueSites(const Node& node) : node_(node) {}
+  explicit OverdueSites(const Knowledge& node) : node_(node) {}
 
   void on_proposed(SiteSet voters);
   void on_answer(SiteId site) { answered_at_[site] = node_.clocks.awake(); }
@@ -26,7 +26,7 @@ class OverdueSites {
 
   bool overdue(SiteId site) const;
 
-  const Node& node_;
+  const Knowledge& node_;
   std::deque<Proposals> proposed_;  // These times are on the awake clock.
   std::array<Time, kMaxSites> answered_at_{};
 };

@@ -15,7 +15,10 @@ namespace ff {
 class Rounds {
  public:
   Rounds(Node& node, Home& home, const Residents& residents, OwnRoute& own_route)
-      : node_(node), home_(home), residents_(residents), table_delay_(node, home.seats(), own_route) {}
+      : node_(node),
+        home_(home),
+        residents_(residents),
+        table_delay_(node, node.transport, home.seats(), own_route) {}
 
   void prefetch(uint64_t id) const { rounds_.prefetch(id); }
   void on_open(Peer& from, const msg::Open& open);

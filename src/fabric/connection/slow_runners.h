@@ -5,13 +5,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
 class SlowRunners {
  public:
-  explicit SlowRunners(const Node& node) : node_(node) {}
+  explicit SlowRunners(const Knowledge& node) : node_(node) {}
 
   void on_overdue(NodeId runner, uint64_t opening) {
     Record& record = records_[runner];
@@ -45,7 +45,7 @@ class SlowRunners {
 
   bool is_recent(Time then) const { return node_.clocks.awake() - then < kRememberedFor; }
 
-  const Node& node_;
+  const Knowledge& node_;
   absl::flat_hash_map<NodeId, Record> records_;
   Periodic sweep_{kRememberedFor};
 };

@@ -5,14 +5,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold_table.h"
 
 namespace ff {
 
 class AddressCensus {
  public:
-  AddressCensus(const Node& node, HoldTable& table) : node_(node), table_(table) {}
+  AddressCensus(const Knowledge& node, HoldTable& table) : node_(node), table_(table) {}
 
   // A keyed hash of the client's address and the service.
   uint64_t name_of(const Flow& flow, ServiceId service) const;
@@ -33,7 +33,7 @@ class AddressCensus {
   // True if that ends the lap.
   bool count_more(size_t most);
 
-  const Node& node_;
+  const Knowledge& node_;
   HoldTable& table_;
   Counts last_{1 << kPartBits};
   Counts next_{1 << kPartBits};

@@ -12,7 +12,7 @@ size_t holds_of_service(const HoldTable& table, const Backends& backends, Servic
 
 class GateLimits {
  public:
-  GateLimits(const Node& node, HoldTable& table, const Backends& backends)
+  GateLimits(const Knowledge& node, HoldTable& table, const Backends& backends)
       : node_(node), table_(table), backends_(backends) {}
 
   // The tighter of the bounds on this protocol's holds.
@@ -48,7 +48,7 @@ class GateLimits {
   const TableSample& refreshed(TableSample& sample, absl::FunctionRef<bool(const Hold&)> is_wanted);
   const TableSample& sample_of_all();
 
-  const Node& node_;
+  const Knowledge& node_;
   HoldTable& table_;
   const Backends& backends_;
   std::optional<uint64_t> to_count_;

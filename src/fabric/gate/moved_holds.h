@@ -40,7 +40,7 @@ class MovedHolds {
     if (service && *service != backends_.service_of(hold.backend)) ++found_[*service];
   }
 
-  Node& node_;
+  const Knowledge& node_;
   HoldTable& table_;
   const Backends& backends_;
   std::optional<uint32_t> lists_;

@@ -5,14 +5,14 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold.h"
 
 namespace ff {
 
 class RemovedAddresses {
  public:
-  explicit RemovedAddresses(const Node& node) : node_(node) {}
+  explicit RemovedAddresses(const Knowledge& node) : node_(node) {}
 
   // `lap` is that of the gate's sweep.
   void set_recorded(const std::vector<IpAddress>& addresses, uint32_t lap) {
@@ -46,7 +46,7 @@ class RemovedAddresses {
   }
 
  private:
-  const Node& node_;
+  const Knowledge& node_;
   absl::flat_hash_set<IpAddress> recorded_;  // Empty while unknown.
   std::optional<uint32_t> lists_;
   uint32_t first_lap_ = 0;

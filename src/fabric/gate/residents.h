@@ -3,7 +3,7 @@
 // since any notice may be lost.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold.h"
 #include "table/pacing.h"
 
@@ -11,7 +11,7 @@ namespace ff {
 
 class Residents {
  public:
-  Residents(const Node& node, const Sweeper& sweeper) : node_(node), sweeper_(sweeper) {}
+  Residents(const Knowledge& node, const Sweeper& sweeper) : node_(node), sweeper_(sweeper) {}
 
   // Tells the homes whose seats are newer than `before` which addresses this host has.
   void on_new_seats(Revision before);
@@ -25,7 +25,7 @@ class Residents {
   bool is_young(const Hold& hold) const;
   bool has_new_home(const Hold& hold) const;
 
-  const Node& node_;
+  const Knowledge& node_;
   const Sweeper& sweeper_;
   Revision told_seats_ = Revision::kNone;
   uint32_t tell_until_lap_ = 0;

@@ -5,7 +5,8 @@ namespace ff {
 static_assert(TrafficCounts::kServices == kMaxServices);
 
 // It may have counted for an earlier agent.
-TrafficMeter::TrafficMeter(const Node& node, TrafficCounts* of_kernel) : node_(node), of_kernel_(of_kernel) {
+TrafficMeter::TrafficMeter(const Knowledge& node, TrafficCounts* of_kernel)
+    : node_(node), of_kernel_(of_kernel) {
   take_from_kernel();
   own_->by_core.front() = {};
 }

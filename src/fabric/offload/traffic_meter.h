@@ -3,7 +3,7 @@
 #pragma once
 
 #include "fabric/base/status.h"
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/offload/traffic_counts.h"
 
 namespace ff {
@@ -11,7 +11,7 @@ namespace ff {
 class TrafficMeter {
  public:
   // `of_kernel` may be null.
-  TrafficMeter(const Node& node, TrafficCounts* of_kernel);
+  TrafficMeter(const Knowledge& node, TrafficCounts* of_kernel);
 
   void set_backends(const std::vector<LocalBackend>& backends) {
     std::ranges::transform(backends, service_of_.begin(), &LocalBackend::service);
@@ -34,7 +34,7 @@ class TrafficMeter {
  private:
   void take_from_kernel();
 
-  const Node& node_;
+  const Knowledge& node_;
   TrafficCounts* of_kernel_;
   std::unique_ptr<TrafficCounts> own_ = std::make_unique<TrafficCounts>();
   std::array<ServiceTraffic, kMaxServices> taken_{};  // Of the kernel's, and added to its own.

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
@@ -19,7 +19,8 @@ inline EtcdRevision read_by_majority(std::array<EtcdRevision, kMaxSites> read, P
 
 // A majority of the sites is not enough, since a round needs only a majority of its panel. If some site has
 // read a later seating than we have, the panels are not known.
-inline EtcdRevision read_by_every_panel(const Node& node, const std::array<EtcdRevision, kMaxSites>& read) {
+inline EtcdRevision read_by_every_panel(const Knowledge& node,
+                                        const std::array<EtcdRevision, kMaxSites>& read) {
   const Membership& membership = *node.peers.membership();
   const auto is_ahead = [&](SiteId site) {
     const msg::SiteView& view = node.peers.site(site).view;
@@ -31,7 +32,7 @@ inline EtcdRevision read_by_every_panel(const Node& node, const std::array<EtcdR
   return least;
 }
 
-inline ClaimsRead claims_read(const Node& node, NoClaims none = {}) {
+inline ClaimsRead claims_read(const Knowledge& node, NoClaims none = {}) {
   const Membership* membership = node.peers.membership();
   std::array<EtcdRevision, kMaxSites> read{};
   EtcdRevision by_all = kEveryEtcdRevision;

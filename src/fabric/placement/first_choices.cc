@@ -66,7 +66,7 @@ void FirstChoices::ask_arbiter(Choice& choice) {
   if (node_.now() - choice.since >= kDeadline) return choices_.erase(choice);
   Peer* home = arbiter(choice.key);
   if (home == nullptr) return settle(choice);
-  node_.transport.send(*home, msg::Settle{choice.id, choice.flow, choice.host, /*is_final=*/false});
+  transport_.send(*home, msg::Settle{choice.id, choice.flow, choice.host, /*is_final=*/false});
   choices_.schedule(choice,
                     node_.now() + std::min(patience_for(node_.peers.round_trip(*home)), kBetweenQuestions));
 }
@@ -80,7 +80,7 @@ void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
   if (address && earlier == NodeId::kNone) {
     if (Choice* choice = record(*address, request.host)) settle(*choice);
   }
-  node_.transport.send(from, msg::Settled{request.id, earlier != NodeId::kNone ? earlier : request.host});
+  transport_.send(from, msg::Settled{request.id, earlier != NodeId::kNone ? earlier : request.host});
 }
 
 void FirstChoices::on_settled(const Peer& from, const msg::Settled& settled) {
@@ -116,7 +116,7 @@ void FirstChoices::tell_other_homes(Choice& choice) {
 }
 
 void FirstChoices::answer(const Asker& asker, NodeId host) {
-  node_.transport.send(asker.runner, msg::Placed{asker.place.open, asker.place.ingress, host});
+  transport_.send(asker.runner, msg::Placed{asker.place.open, asker.place.ingress, host});
 }
 
 Time FirstChoices::tick() {

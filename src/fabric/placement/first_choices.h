@@ -13,8 +13,8 @@ namespace ff {
 
 class FirstChoices {
  public:
-  FirstChoices(Node& node, Seats& seats, const Residents& residents)
-      : node_(node), seats_(seats), residents_(residents) {}
+  FirstChoices(const Knowledge& node, Transport& transport, Seats& seats, const Residents& residents)
+      : node_(node), transport_(transport), seats_(seats), residents_(residents) {}
 
   void on_place(Peer& from, const msg::Place& place);
   void on_settle(Peer& from, const msg::Settle& request);
@@ -45,7 +45,8 @@ class FirstChoices {
   void tell_other_homes(Choice& choice);
   void answer(const Asker& asker, NodeId host);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   Seats& seats_;
   const Residents& residents_;
   Pending<Choice, true> choices_{node_.hasher, node_.first_id};

@@ -10,7 +10,7 @@ namespace {
 using Usable = absl::FunctionRef<bool(NodeId)>;
 
 // The chooser may be in another site than the ingress.
-NodeId pick_nearest(const Node& node, NodeId ingress, ServiceId service, uint64_t hash, Usable usable,
+NodeId pick_nearest(const Knowledge& node, NodeId ingress, ServiceId service, uint64_t hash, Usable usable,
                     Lane lane) {
   auto sites = node.peers.sites_nearest_first();
   const Peer* entry = node.peers.find(ingress);
@@ -24,7 +24,7 @@ NodeId pick_nearest(const Node& node, NodeId ingress, ServiceId service, uint64_
 }
 
 // A retired host's claims stay in etcd for some minutes, so that no host leases their ports without a rest.
-NodeId owner_of(const Node& node, ServicePort port) {
+NodeId owner_of(const Knowledge& node, ServicePort port) {
   const Membership& membership = *node.peers.membership();
   const NodeId owner = membership.claims.owner(port);
   if (owner == NodeId::kNone || node.peers.alive(owner)) return owner;
@@ -33,12 +33,12 @@ NodeId owner_of(const Node& node, ServicePort port) {
 
 }  // namespace
 
-NodeId claimant_of(const Node& node, const Flow& flow) {
+NodeId claimant_of(const Knowledge& node, const Flow& flow) {
   const std::optional<ServiceId> service = node.services.find(flow);
   return service ? owner_of(node, {*service, flow.service.port}) : NodeId::kNone;
 }
 
-bool is_placed_nearby(const Node& node, const Flow& flow) {
+bool is_placed_nearby(const Knowledge& node, const Flow& flow) {
   const std::optional<ServiceId> service = node.services.find(flow);
   return service && node.settings.services[*service].placement == Placement::kNearest &&
          claimant_of(node, flow) == NodeId::kNone;
@@ -46,18 +46,18 @@ bool is_placed_nearby(const Node& node, const Flow& flow) {
 
 // With address affinity an opening has no time to ask the region first, so such a flow is treated as any
 // other.
-bool is_mapped(const Node& node, const Flow& flow) {
+bool is_mapped(const Knowledge& node, const Flow& flow) {
   return node.settings.networks && node.settings.networks->site_of(flow) && !address_key(node, flow);
 }
 
-void count_region(Node& node, const Flow& flow) {
+void count_region(const Knowledge& node, Counters& counters, const Flow& flow) {
   if (!node.settings.networks || !node.settings.networks->covers(flow)) return;
   const std::optional<SiteId> site = node.settings.networks->site_of(flow.client.address);
   const Counter known = site == node.self.site ? Counter::kRegionOwn : Counter::kRegionOther;
-  node.counters.add(site ? known : Counter::kRegionUnknown);
+  counters.add(site ? known : Counter::kRegionUnknown);
 }
 
-NodeId choose_host(const Node& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
+NodeId choose_host(const Knowledge& node, const Key& key, NodeId ingress, NodeId known, Usable doubtful) {
   const std::optional<ServiceId> service = node.services.find(key.flow);
   if (!service) return NodeId::kNone;
   // A drain does not keep players from a match that has its port, and they wait for an agent that restarts.

@@ -3,12 +3,12 @@
 #pragma once
 
 #include "fabric/base/server_ids.h"
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/placement/backends.h"
 
 namespace ff {
 
-inline std::optional<NamedServer> named_server(const Node& node, const Packet& packet) {
+inline std::optional<NamedServer> named_server(const Knowledge& node, const Packet& packet) {
   const std::optional<ServiceId> service =
       node.services.have_ids() ? node.services.admitting(packet.flow) : std::nullopt;
   return service ? named_server(node.settings, node.settings.services[*service].id_place, packet)
@@ -16,13 +16,13 @@ inline std::optional<NamedServer> named_server(const Node& node, const Packet& p
 }
 
 // kNone if the packet names none.
-inline NodeId named_host(const Node& node, Bytes packet) {
+inline NodeId named_host(const Knowledge& node, Bytes packet) {
   if (!node.services.have_ids()) return NodeId::kNone;
   return named_server(node, parse_packet(packet, Direction::kToServer)).value_or(NamedServer{}).host;
 }
 
 // A NAT may give a phone a tuple that another client has just left.
-inline bool names_another_server(const Node& node, const Backends& backends, uint16_t backend,
+inline bool names_another_server(const Knowledge& node, const Backends& backends, uint16_t backend,
                                  const Packet& packet) {
   if (!node.services.have_ids() || backend >= backends.count()) return false;
   const std::optional<ServiceId> service = node.services.find(packet.flow);

@@ -9,7 +9,7 @@ namespace ff {
 
 class Residents {
  public:
-  Residents(Node& node, Seats& seats) : node_(node), seats_(seats) {}
+  Residents(const Knowledge& node, Seats& seats) : node_(node), seats_(seats) {}
 
   void on_resident(const msg::Resident& resident);
   NodeId host_of(const Key& address) const;  // Or kNone.
@@ -35,7 +35,7 @@ class Residents {
     Time heard_at;
   };
 
-  Node& node_;
+  const Knowledge& node_;
   Seats& seats_;
   FlowTable<Entry> table_{node_.hasher};
   Sweeper sweeper_{node_.settings.shards, 30s, 1'000'000};

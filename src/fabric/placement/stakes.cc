@@ -11,7 +11,7 @@ constexpr Duration kLongestStay = kFenceAfter - kReportVouchesFor;
 
 }  // namespace
 
-Stakes::Stakes(Node& node, const RouteCache& routes, OwnRoute& own_route)
+Stakes::Stakes(const Knowledge& node, const RouteCache& routes, OwnRoute& own_route)
     : node_(node), routes_(routes), own_route_(own_route) {}
 
 // Once the players have been sent away they stay away, since each change of the route costs some of them.

@@ -11,7 +11,7 @@ namespace ff {
 
 class Stakes {
  public:
-  Stakes(Node& node, const RouteCache& routes, OwnRoute& own_route);
+  Stakes(const Knowledge& node, const RouteCache& routes, OwnRoute& own_route);
 
   void tick();
 
@@ -29,7 +29,7 @@ class Stakes {
   Trouble count_players() const;
   uint64_t refused() const;
 
-  Node& node_;
+  const Knowledge& node_;
   const RouteCache& routes_;
   OwnRoute& own_route_;
   std::optional<Trouble> trouble_;

@@ -2,8 +2,7 @@
 // silent, each home leaves its votes for that host with an agent, where the seat's next holder finds them.
 // The home grants that host nothing until the agent has confirmed that the deposit no longer speaks for it.
 // A home that is about to stop does the same for every host, since any of them may die before its successor
-// has caught up. A process that has yet to vote takes on its predecessor's deposits unread, so that they
-// outlast it if it crashes.
+// has caught up.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -18,9 +17,10 @@ namespace ff {
 
 class Depositor {
  public:
-  Depositor(Node& node, const Seats& seats, const Transfers& transfers, Votes& votes, const VoteLog& log,
-            Bookmark& bookmark)
+  Depositor(const Knowledge& node, Transport& transport, const Seats& seats, const Transfers& transfers,
+            Votes& votes, const VoteLog& log, Bookmark& bookmark)
       : node_(node),
+        transport_(transport),
         seats_(seats),
         transfers_(transfers),
         votes_(votes),
@@ -37,10 +37,8 @@ class Depositor {
   // The agents have its votes, or they cannot be given them in time.
   bool has_left() const;
   void on_kept(const Peer& keeper, const msg::DepositKept& kept);
-  void on_bequest(Peer& keeper, const msg::Bequest& bequest);
   // Rule 14: the deposits of the last process bind this one.
   void resume();
-  void note_grant() { has_granted_ = true; }
   Time tick();
   void serialize(Archive& archive);
 
@@ -57,15 +55,6 @@ class Depositor {
     uint32_t unanswered = 0;  // Versions for the wanted hosts.
   };
 
-  // It binds the home from its first tenure after the cover's, and is an ordinary deposit once that has
-  // caught up.
-  struct Inherited {
-    NodeId keeper = NodeId::kNone;
-    msg::Cover cover;
-
-    void serialize(Archive& archive) { archive(keeper, cover); }
-  };
-
   static constexpr size_t kHoles = 16384;
   static size_t hole_of(NodeId host) { return static_cast<size_t>(host) % kHoles; }
 
@@ -76,12 +65,12 @@ class Depositor {
   bool covers_live_host(const Deposit& deposit) const;
   bool may_wait(ShardId shard) const;
   bool is_kept(ShardId shard) const;
-  void take_on_inherited(ShardId shard);
   void note_keepers(ShardId shard);
   void review(ShardId shard);
   void send(ShardId shard, Deposit& deposit);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   const Seats& seats_;
   const Transfers& transfers_;
   Votes& votes_;
@@ -97,9 +86,7 @@ class Depositor {
   std::vector<NodeId> keepers_;
   absl::flat_hash_set<NodeId> started_;         // The hosts that their monitors have heard.
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
-  absl::flat_hash_map<ShardId, std::vector<Inherited>> inherited_;
-  Writer entries_;  // Of the page that is being filled.
-  bool has_granted_ = false;
+  Writer entries_;                              // Of the page that is being filled.
   uint64_t last_id_ = node_.first_id - 1;
   std::pair<uint64_t, uint64_t> changes_seen_;
   bool has_deposits_ = false;  // As the latest lap has found, like the next.

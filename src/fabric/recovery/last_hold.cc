@@ -44,7 +44,7 @@ void LastHolds::on_question(Peer& from, const msg::LastHold& kept) {
   }
   const auto last = last_.find(from.info.id);
   const bool is_known = last != last_.end() && is_recent(last->second);
-  node_.transport.send(from, msg::LastHold{is_known ? last->second.hold : HoldId::kNone});
+  transport_.send(from, msg::LastHold{is_known ? last->second.hold : HoldId::kNone});
 }
 
 void LastHolds::forget_old() {
@@ -73,7 +73,7 @@ void LastHoldCheck::ask() {
   }
   for (size_t asked = 0; asked < kForwardersAskedAtOnce && !unasked_.empty(); ++asked) {
     if (Peer* forwarder = node_.peers.find(unasked_.back()))
-      node_.transport.send(*forwarder, msg::LastHold{HoldId{kept_}, header_.keeps_udp_votes_s > 0});
+      transport_.send(*forwarder, msg::LastHold{HoldId{kept_}, header_.keeps_udp_votes_s > 0});
     unasked_.pop_back();
   }
 }

@@ -8,15 +8,16 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold_table.h"
+#include "fabric/transport/transport.h"
 
 namespace ff {
 
 // The forwarder's end.
 class LastHolds {
  public:
-  explicit LastHolds(Node& node) : node_(node) {}
+  LastHolds(const Knowledge& node, Transport& transport) : node_(node), transport_(transport) {}
 
   void note(Route route);
   void on_question(Peer& from, const msg::LastHold& kept);
@@ -36,7 +37,8 @@ class LastHolds {
 
   bool is_recent(const Last& last) const;
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   absl::flat_hash_map<NodeId, Last> last_;
   absl::flat_hash_map<NodeId, HoldId> kept_;  // By tables that may be older than this forwarder.
   Time since_ = node_.now();
@@ -46,7 +48,8 @@ class LastHolds {
 // The agent's end.
 class LastHoldCheck {
  public:
-  LastHoldCheck(Node& node, HoldTable::Header& header) : node_(node), header_(header) {}
+  LastHoldCheck(const Knowledge& node, Transport& transport, HoldTable::Header& header)
+      : node_(node), transport_(transport), header_(header) {}
 
   // Before the agent makes a hold.
   void begin();
@@ -56,7 +59,8 @@ class LastHoldCheck {
   void serialize(Archive& archive) { archive(kept_, asks_until_, answered_); }
 
  private:
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   HoldTable::Header& header_;
   uint32_t kept_ = 0;  // The last number that the table had given when it was taken up.
   Time asks_until_{};

@@ -7,13 +7,13 @@
 
 #include <map>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 
 namespace ff {
 
 class LongAbsences {
  public:
-  explicit LongAbsences(const Node& node) : node_(node) {}
+  explicit LongAbsences(const Knowledge& node) : node_(node) {}
 
   // Times those that are dead, on the evidence by which a steward retires them.
   void watch(const absl::btree_set<NodeId>& hosts) {
@@ -41,7 +41,7 @@ class LongAbsences {
     return peers.has_view() && peers.has_quorum() && peers.health(host) == Health::kDead;
   }
 
-  const Node& node_;
+  const Knowledge& node_;
   std::map<NodeId, Time> since_;
 };
 

@@ -26,7 +26,7 @@ void RebuildNews::on_view(Peer& monitor, const msg::View& view) {
     const auto shard = static_cast<ShardId>((first + lag.shards_told++) % node_.settings.shards);
     const auto seats = seats_of(*membership, shard);
     if (covers < table_.minimum(shard) && covers < epoch_of(seats))
-      node_.transport.send(monitor, msg::Config{shard, seats});
+      transport_.send(monitor, msg::Config{shard, seats});
   }
 }
 

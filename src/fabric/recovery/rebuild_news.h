@@ -3,14 +3,16 @@
 // monitor that lags behind a rebuild of that shard's seats.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold_table.h"
+#include "fabric/transport/transport.h"
 
 namespace ff {
 
 class RebuildNews {
  public:
-  RebuildNews(Node& node, HoldTable& table) : node_(node), table_(table) {}
+  RebuildNews(const Knowledge& node, Transport& transport, HoldTable& table)
+      : node_(node), transport_(transport), table_(table) {}
 
   void on_view(Peer& monitor, const msg::View& view);
 
@@ -21,7 +23,8 @@ class RebuildNews {
     uint32_t shards_told = 0;
   };
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   HoldTable& table_;
   absl::flat_hash_map<NodeId, Lagging> lagging_;
   Revision newest_seating_ = Revision::kNone;

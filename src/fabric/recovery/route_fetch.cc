@@ -10,15 +10,15 @@ constexpr size_t kListsAtOnce = 16384;
 
 }  // namespace
 
-Time FetchSweep::run(Node& node, absl::FunctionRef<bool(ShardId)> wanted, Time date) {
+Time FetchSweep::run(const Knowledge& node, Transport& transport, absl::FunctionRef<bool(ShardId)> wanted,
+                     Time date) {
   if (next_shard_ == node.settings.shards) return Time::max();
   if (!timer_.due(node.now())) return timer_.next();
   for (size_t asked = 0; next_shard_ < node.settings.shards && asked < kListsAtOnce; ++next_shard_) {
     const auto shard = static_cast<ShardId>(next_shard_);
     if (!wanted(shard)) continue;
     for (const SiteMembers& site : node.peers.membership()->sites) {
-      for (const HostRecord& host : *site.hosts)
-        node.transport.send(host.node.id, route_fetch_of(shard, date));
+      for (const HostRecord& host : *site.hosts) transport.send(host.node.id, route_fetch_of(shard, date));
       asked += site.hosts->size();
     }
   }
@@ -45,7 +45,7 @@ bool RouteFetch::inherits(ShardId shard) const {
 
 Time RouteFetch::tick() {
   if (!begun_ || !node_.settings.takes(Shortcut::kFetchedRoutes)) return Time::max();
-  return sweep_.run(node_,
+  return sweep_.run(node_, transport_,
                     [this](ShardId shard) { return inherits(shard) || transfers_.awaits_homes(shard); });
 }
 

@@ -11,7 +11,8 @@ namespace ff {
 // Asks every host for some shards' routes, once, at a pace that suits the largest fabric.
 class FetchSweep {
  public:
-  Time run(Node& node, absl::FunctionRef<bool(ShardId)> wanted, Time date = {});
+  Time run(const Knowledge& node, Transport& transport, absl::FunctionRef<bool(ShardId)> wanted,
+           Time date = {});
 
  private:
   uint32_t next_shard_ = 0;
@@ -20,8 +21,8 @@ class FetchSweep {
 
 class RouteFetch {
  public:
-  RouteFetch(Node& node, const Seats& seats, Transfers& transfers)
-      : node_(node), seats_(seats), transfers_(transfers), started_at_(node.now()) {}
+  RouteFetch(const Knowledge& node, Transport& transport, const Seats& seats, Transfers& transfers)
+      : node_(node), transport_(transport), seats_(seats), transfers_(transfers), started_at_(node.now()) {}
 
   void on_membership(const Membership& membership);
   Time tick();
@@ -31,7 +32,8 @@ class RouteFetch {
   bool inherits(ShardId shard) const;
 
  private:
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
   const Seats& seats_;
   Transfers& transfers_;
   Time started_at_;

@@ -8,7 +8,7 @@ namespace ff {
 
 class SoleWitness {
  public:
-  SoleWitness(Node& node, const Seats& seats)
+  SoleWitness(const Knowledge& node, const Seats& seats)
       : node_(node), seats_(seats), whole_in_(node.settings.shards), sat_since_(node.settings.shards) {}
 
   // With its own votes, this home has those of all the witnesses at the present epoch.
@@ -39,7 +39,7 @@ class SoleWitness {
   bool whole_before(ShardId shard, Revision epoch) const;
   static bool bare(const ShardConfig& config);
 
-  Node& node_;
+  const Knowledge& node_;
   const Seats& seats_;
   std::vector<ShardConfig> whole_in_;  // It has every vote that won before this configuration.
   std::vector<Revision> sat_since_;

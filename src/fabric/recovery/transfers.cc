@@ -17,8 +17,11 @@ void Transfers::Source::receive(const msg::Page& page) {
   slow = false;
 }
 
-Transfers::Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log)
+Transfers::Transfers(const Knowledge& node, Transport& transport, Counters& counters, Seats& seats,
+                     Votes& votes, VoteLog& vote_log)
     : node_(node),
+      transport_(transport),
+      counters_(counters),
       seats_(seats),
       votes_(votes),
       vote_log_(vote_log),
@@ -335,7 +338,7 @@ void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source, Fie
   }
   source.asked_at = node_.now();
   for (const auto& [first, last] : source.missing.ranges()) {
-    node_.transport.send(from, Request{msg::Copy{id, shard, seats_.epoch(shard), first, last}, more...});
+    transport_.send(from, Request{msg::Copy{id, shard, seats_.epoch(shard), first, last}, more...});
   }
 }
 
@@ -523,7 +526,7 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
   dispute_missing_votes(shard, copied);
-  node_.counters.add(*how);
+  counters_.add(*how);
   if (!caught_up(shard)) rebuilt_.push_back(shard);
   if (!caught_up(shard)) vote_log_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);

@@ -24,7 +24,8 @@ constexpr uint64_t kOfALedger = uint64_t{1} << 62;  // In a copy's id.
 
 class Transfers {
  public:
-  Transfers(Node& node, Seats& seats, Votes& votes, VoteLog& vote_log);
+  Transfers(const Knowledge& node, Transport& transport, Counters& counters, Seats& seats, Votes& votes,
+            VoteLog& vote_log);
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
@@ -154,7 +155,9 @@ class Transfers {
   bool may_vote_early(ShardId shard, const Flow& flow) const;
   void finish_if_done(ShardId shard, Transfer& transfer);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
+  Counters& counters_;
   Seats& seats_;
   Votes& votes_;
   VoteLog& vote_log_;

@@ -6,7 +6,7 @@
 // send no reset either. It may well be behind a source check, so one whose probe has got out goes first.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/replies/lent_exit.h"
 
 namespace ff {
@@ -43,7 +43,7 @@ class ExitChoice {
     std::array<PortTrial, kReplyPorts> ports{};
   };
 
-  explicit ExitChoice(Node& node) : node_(node) {}
+  explicit ExitChoice(const Knowledge& node) : node_(node) {}
 
   // Returns whether a review should not wait for the next beat.
   bool on_pass(NodeId from, const msg::Pass& pass);
@@ -75,7 +75,7 @@ class ExitChoice {
   void list_candidates();
   std::vector<NodeId> best_candidates() const;
 
-  Node& node_;
+  const Knowledge& node_;
   std::vector<NodeId> ranked_;  // By site, best first.
   std::pair<uint64_t, size_t> ranked_for_;
   Time reviewed_at_{};

@@ -2,14 +2,16 @@
 // forwarder can take over from any other at any moment.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/replies/lent_exit.h"
+#include "fabric/transport/transport.h"
 
 namespace ff {
 
 class ReplyRelay {
  public:
-  explicit ReplyRelay(Node& node) : node_(node) {}
+  ReplyRelay(const Knowledge& node, Transport& transport, Counters& counters, Ports& ports)
+      : node_(node), transport_(transport), counters_(counters), ports_(ports) {}
 
   void set_fit(bool is_fit) { is_fit_ = is_fit; }
 
@@ -27,7 +29,10 @@ class ReplyRelay {
   void give_pass(Peer& host, uint8_t heard_ports);
   void send_on(const Packet& packet);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
+  Counters& counters_;
+  Ports& ports_;
   bool is_fit_ = true;
   bool wants_kernel_ = false;
   absl::flat_hash_map<NodeId, Time> late_at_;  // When each host's last reply that was too old has come.

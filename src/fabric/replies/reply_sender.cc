@@ -26,7 +26,7 @@ void ReplySender::send_to_player(const IpAddress& player, Bytes packet) {
   // An agent that has just started may know only the forwarder that has sent it this player.
   if (has_news_ || choice_.exit_of(share) == nullptr) review();
   const ExitChoice::Candidate* exit = choice_.exit_of(share);
-  if (exit == nullptr) return node_.counters.add(Counter::kDropNoRoute);
+  if (exit == nullptr) return counters_.add(Counter::kDropNoRoute);
   const uint32_t pass = fresh_pass(*exit);
   if (memory_ != nullptr) {
     const LentExit& lent = memory_->table->exits[memory_->table->of_share[share]];
@@ -39,7 +39,7 @@ void ReplySender::send_to_player(const IpAddress& player, Bytes packet) {
     if (!fits && !is_tcp) sealed_until = node_.now() + kSealedReplyWaits;
     if (!is_tcp && pass != 0 && lent.largest_packet != 0) warn(lent, player);
   }
-  node_.transport.send(exit->id, msg::Reply{pass, packet});
+  transport_.send(exit->id, msg::Reply{pass, packet});
 }
 
 void ReplySender::warn(LentExit exit, const IpAddress& player) {
@@ -72,14 +72,14 @@ uint32_t ReplySender::fresh_pass(const ExitChoice::Candidate& candidate) const {
 
 LentExit ReplySender::describe(const ExitChoice::Candidate& candidate, Peer& peer) {
   const Endpoint& from = node_.self.address;
-  const Endpoint& to = node_.transport.endpoint_of(peer);
+  const Endpoint& to = transport_.endpoint_of(peer);
   const bool v4 = to.address.is_v4();
   const auto [known, is_new] = ways_.try_emplace(candidate.id);
   if (is_new && v4 == from.address.is_v4()) known->second = memory_->find_way(to);
   const ExitMemory::Way way = known->second;
   LentExit exit{{from, to, node_.self.site, 0, {candidate.id, node_.self.id, candidate.pass}}, way.device, 0};
   if (way.mtu > ReplyWrapping::bytes(v4) && candidate.hears_tunnels() && fresh_pass(candidate) != 0 &&
-      node_.transport.paths().is_direct(peer)) {
+      transport_.paths().is_direct(peer)) {
     exit.largest_packet = std::min(way.mtu - ReplyWrapping::bytes(v4),
                                    static_cast<uint32_t>(node_.settings.max_datagram - ReplyHeader::kBytes));
   }
@@ -90,8 +90,7 @@ LentExit ReplySender::describe(const ExitChoice::Candidate& candidate, Peer& pee
 
 void ReplySender::publish() {
   ExitTable& table = *memory_->table;
-  ExitTable next{
-      .is_on = 1, .version = table.version | 1, .key = node_.transport.tokens().reply_keys().front()};
+  ExitTable next{.is_on = 1, .version = table.version | 1, .key = transport_.tokens().reply_keys().front()};
   const std::span<const ExitChoice::Candidate> candidates = choice_.candidates();
   for (uint32_t place = 0; place < candidates.size(); ++place) {
     if (Peer* peer = node_.peers.find(candidates[place].id))
@@ -131,8 +130,8 @@ void ReplySender::ask_for_passes() {
     Lanes::talk_directly_to(*peer);
     // One that has been left for being behind tells by this whether it still is.
     if (!candidates[place].is_fit && !peer->draining() && fresh_pass(candidates[place]) != 0)
-      node_.transport.send(*peer, msg::Reply{candidates[place].pass, {}});
-    node_.transport.send(*peer, msg::GetPass{memory_ != nullptr});
+      transport_.send(*peer, msg::Reply{candidates[place].pass, {}});
+    transport_.send(*peer, msg::GetPass{memory_ != nullptr});
     if (memory_ == nullptr || fresh_pass(candidates[place]) == 0 || memory_->table->exits[place].device == 0)
       continue;
     for (uint8_t port = 0; port < kReplyPorts; ++port) tunnel(memory_->table->exits[place], {}, port);

@@ -6,6 +6,7 @@
 
 #include "fabric/offload/lent_holds.h"
 #include "fabric/replies/exit_choice.h"
+#include "fabric/transport/transport.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -23,8 +24,9 @@ struct ExitMemory {
 
 class ReplySender final : public Ports {
  public:
-  // `node` is not used before the first tick, so that it can be given these ports.
-  ReplySender(Node& node, AgentPorts& outside) : node_(node), outside_(outside), choice_(node) {}
+  // The node's parts are not used before the first tick, so that the node can be given these ports.
+  ReplySender(const Knowledge& node, Transport& transport, Counters& counters, AgentPorts& outside)
+      : node_(node), transport_(transport), counters_(counters), outside_(outside), choice_(node) {}
 
   void send_datagram(const Endpoint& to, Bytes datagram) override { outside_.send_datagram(to, datagram); }
   void knock(const Endpoint& to, Bytes datagram) override { outside_.knock(to, datagram); }
@@ -53,7 +55,9 @@ class ReplySender final : public Ports {
   void warn(LentExit exit, const IpAddress& player);
   void tunnel(const LentExit& exit, const Packet& packet, uint8_t port);
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
+  Counters& counters_;
   AgentPorts& outside_;
   const ExitMemory* memory_ = outside_.kernel_holds() != nullptr ? outside_.kernel_holds()->exits : nullptr;
   ExitChoice choice_;

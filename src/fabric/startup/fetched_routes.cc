@@ -51,7 +51,6 @@ bool FetchedRoutes::put(const Flow& flow, const Entry& entry) {
   } else {
     table_.add(key, entry);  // Past any limit, as in a rebuild: a client with no route would be reset.
   }
-  waiters_.tell(flow, entry.route());
   return true;
 }
 
@@ -78,7 +77,6 @@ std::vector<std::pair<Flow, Route>> FetchedRoutes::list() const {
 }
 
 void FetchedRoutes::tick() {
-  waiters_.tick();
   sweeper_.run(node_.now(), [this](ShardId shard) {
     const size_t scanned = table_.size(shard);
     table_.sweep(shard, [this](const auto&, const Entry& entry) { return lasts(entry); });
@@ -100,15 +98,15 @@ bool FetchedRoutes::tunnel(const Packet& packet, const Key& key) {
   return true;
 }
 
-bool FetchedRoutes::tell(Peer& asker, const Flow& flow) {
+void FetchedRoutes::tell(Peer& asker, const Flow& flow) {
   const Entry* entry = find(node_.hasher.key(flow));
   if (entry != nullptr) node_.transport.send(asker, msg::Found{flow, entry->route()});
-  return entry != nullptr;
 }
 
 Time FetchedRoutes::ask_agents() {
   if (next_sweep_.due(node_.now())) sweep_ = {};
-  const Time due = sweep_.run(node_, [this](ShardId shard) { return fetches(shard); }, node_.now());
+  const Time due =
+      sweep_.run(node_, node_.transport, [this](ShardId shard) { return fetches(shard); }, node_.now());
   if (due != Time::max() || !std::exchange(asks_again_, false)) return due;
   sweep_ = {};
   return node_.now();

@@ -3,7 +3,6 @@
 // only the host's recent answer does.
 #pragma once
 
-#include "fabric/connection/route_waiters.h"
 #include "fabric/recovery/route_fetch.h"
 #include "packet/parse.h"
 #include "table/flow_table.h"
@@ -32,8 +31,7 @@ class FetchedRoutes {
 
   // These two return false if it has no route. A hint will do for the second.
   bool tunnel(const Packet& packet, const Key& key);
-  bool tell(Peer& asker, const Flow& flow);
-  void tell_when_learnt(const Peer& asker, const Flow& flow) { waiters_.add(asker, flow); }
+  void tell(Peer& asker, const Flow& flow);
 
   // These need a membership.
   // False if too many have been asked lately.
@@ -68,7 +66,6 @@ class FetchedRoutes {
   Node& node_;
   FlowTable<Entry> table_;
   Sweeper sweeper_;
-  RouteWaiters waiters_{node_};
   FetchSweep sweep_;
   TokenBucket questions_{50'000, 10'000};
   bool asks_again_ = false;

@@ -12,8 +12,8 @@ using AboutOpenings =
             Offer, Open, Owed, Ping, Place, Placed, Pong, Proposed, Proven, Refused, Rejected, Resent,
             Resident, Reused, Settle, Settled, Stamp, Vouch, Yielded>;
 // It has no seat.
-using AboutVotes = mp_list<Behind, Bequest, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose,
-                           Release, Routed, SoleCopy, Told, Votes>;
+using AboutVotes = mp_list<Behind, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose, Release,
+                           Routed, SoleCopy, Told, Votes>;
 // It resets nobody.
 using AboutResets = mp_list<Brief, Closed, Finding, ForPlayer, GetSilentHosts, Kept, NoWayBack, SilentHost,
                             Witness, Witnessed>;

@@ -100,7 +100,7 @@ struct StartupForwarder::Speaker {
   }
   void on(Peer& from, const msg::Lost& lost) { node.transport.send(from, msg::Finding{lost.id, lost.tries}); }
   void on(Peer& from, const msg::Read& read) {
-    if (!uses_routes() || !routes.tell(from, read.flow)) routes.tell_when_learnt(from, read.flow);
+    if (uses_routes()) routes.tell(from, read.flow);
   }
   void on(Peer& from, const msg::GetPass& question) { replies.on_get_pass(from, question); }
   void on(const Peer& from, const msg::Reply& reply) { replies.on_reply(from.info.id, reply); }
@@ -229,7 +229,7 @@ struct StartupForwarder::Speaker {
   FetchedRoutes routes{node};
   UdpRefusals refusals{node};
   RosterFetch roster{node};
-  ReplyRelay replies{node};
+  ReplyRelay replies{node, node.transport, node.counters, node.ports};
   StuckClients stuck{node, routes};
   MeetingPlaces places{node};
   ReprieveGrounds vacancy;  // Its site has no monitor.

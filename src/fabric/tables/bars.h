@@ -4,14 +4,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "table/pacing.h"
 
 namespace ff {
 
 class Bars {
  public:
-  explicit Bars(Node& node) : node_(node) {}
+  explicit Bars(const Knowledge& node) : node_(node) {}
 
   // False if there is no room for the question's bar. It must then go unanswered.
   bool heed(const Peer& from, const Flow& flow, uint16_t bar_ms) {
@@ -39,7 +39,7 @@ class Bars {
  private:
   static constexpr size_t kMostBars = 262144;
 
-  Node& node_;
+  const Knowledge& node_;
   absl::flat_hash_map<Flow, Time> until_;
   Periodic timer_{kLongestBar};
 };

@@ -17,7 +17,7 @@ enum class Share : uint8_t { kNone, kCommon, kRepeaters, kProven };
 
 class UnconfirmedShares {
  public:
-  explicit UnconfirmedShares(const Node& node) : node_(node) {}
+  explicit UnconfirmedShares(const Knowledge& node) : node_(node) {}
 
   struct Client {
     bool repeated = false;
@@ -75,7 +75,7 @@ class UnconfirmedShares {
   double usually_confirmed() const { return std::max(syns_confirmed_, most_confirmed_); }
   Room room_for_this_ingress(const Votes& votes, Protocol protocol) const;
 
-  const Node& node_;
+  const Knowledge& node_;
   std::array<std::array<Places, 3>, 2> places_;
   TokenBucket last_chances_{20'000, 20'000};  // Beyond the credit, like the next.
   TokenBucket strangers_last_chances_{2'000, 4'000};
