@@ -3,8 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "control/operate/confirmers.h"
 #include "control/operate/safety.h"
-#include "control/operate/witnesses.h"
 
 namespace ff::cli {
 
@@ -48,7 +48,7 @@ struct Session {
   Config config;
   Operator operations;
   Surveyor surveyor;
-  Witnesses witnesses{config, surveyor.admins()};
+  Confirmers confirmers{config, surveyor.admins()};
   std::optional<EtcdRevision> confirmed;
 };
 

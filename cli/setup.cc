@@ -117,7 +117,7 @@ void record_keys(Session& session) {
 }
 
 void rebuild(Session& session) {
-  const auto [copy, silent, following] = session.witnesses.find_newest_copy();
+  const auto [copy, silent, following] = session.confirmers.find_newest_copy();
   if (!following.empty())
     throw Refused(fmt::format("refused: {} follows an etcd that has all of its data", following.front()));
   if (!silent.empty()) {

@@ -11,4 +11,4 @@ So we built it in the simulator: the rebuild does not wait, and every unknown UD
 
 **Failed.** Nothing says which of two doubted hosts had a flow. The bug's usual trigger is a fleet in containers that restarts together, which is that very case. The attempt was taken out.
 
-**Test.** `KnownIssueTablesWithNoWitness.RefuseNoUdpFlowThoughTheLedgersAreLost` stays.
+**Test.** `KnownIssueTablesWithNoWatermark.RefuseNoUdpFlowThoughTheLedgersAreLost` stays.

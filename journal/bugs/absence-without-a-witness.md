@@ -10,4 +10,4 @@ The manual stated this, and the model-labelled tester of wrong answers showed it
 
 **What is left.** Such a host still refuses some new flows for 300 s, and so does the whole fabric if the ledgers are lost too. A volume that was rolled back looks the same, and there the refusal prevents a second server. We considered trusting the table file's `ctime`, but a snapshot of a volume restores that too.
 
-**Tests.** `OlderTable.TheLatestKeepsTheUdpFlowsOfSeveralServersThroughALongAbsence`, and `KnownIssueTablesWithNoWitness.RefuseNoUdpFlowThoughTheLedgersAreLost` for what is left.
+**Tests.** `OlderTable.TheLatestKeepsTheUdpFlowsOfSeveralServersThroughALongAbsence`, and `KnownIssueTablesWithNoWatermark.RefuseNoUdpFlowThoughTheLedgersAreLost` for what is left.

@@ -22,7 +22,7 @@ class Host final : public Process, private AgentPorts {
   void receive_from_server(Buffer packet);
   // A successor takes over from the agent, in no time.
   void hand_over();
-  // The next agent finds the table as it was at the copy, and has no witness.
+  // The next agent finds the table as it was at the copy, and has no watermark.
   void copy_table() { table_copy_ = table_; }
   void roll_table_back() { is_rolled_back_ = true; }
 

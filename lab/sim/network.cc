@@ -79,9 +79,9 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
 }
 
 bool Network::carry_if_probe(SiteId from, const Packet& packet) {
-  const auto witness = addresses_.find(packet.flow.client);
-  if (witness == addresses_.end() || !ReplyProbe::read(packet.payload)) return false;
-  const Address& to = witness->second;
+  const auto listener = addresses_.find(packet.flow.client);
+  if (listener == addresses_.end() || !ReplyProbe::read(packet.payload)) return false;
+  const Address& to = listener->second;
   const bool is_from_anycast = !addresses_.contains(packet.flow.service);
   if ((is_from_anycast && checks_sources_at(from)) || link(from, to.site).cuts > 0) return true;
   Buffer probe = copy_of(packet.payload);

@@ -35,7 +35,7 @@ class Network {
   // Likewise, but each is lost only with this chance.
   void degrade_path(const NodeInfo& from, const NodeInfo& to, Duration duration, double loss);
 
-  // Takes a host's probe to its witness, and returns whether the packet was one.
+  // Takes a host's probe to its listener, and returns whether the packet was one.
   bool carry_if_probe(SiteId from, const Packet& packet);
   // The forwarders of these sites are behind a source check, which drops the replies and the probes that they
   // send for hosts. Their own notices pass, so that they can still take players.

@@ -10,7 +10,7 @@ namespace ff::lab {
 namespace {
 
 constexpr Duration kBeat = 50ms;
-constexpr Duration kWitnessedBeat = 5ms;
+constexpr Duration kObservedBeat = 5ms;
 constexpr Duration kPatience = 30s;
 constexpr int kSamplesForEachAdjustment = 40;
 // More than any quartz drifts between two adjustments, and less than the lab's tick.
@@ -31,7 +31,7 @@ std::optional<Message> read_as(Bytes bytes, uint64_t run) {
 
 }  // namespace
 
-Beacon::Beacon(const Hosts& hosts, size_t machine, uint16_t port, uint64_t run, Witness witness)
+Beacon::Beacon(const Hosts& hosts, size_t machine, uint16_t port, uint64_t run, Observer observer)
     : hosts_(hosts),
       machine_(machine),
       port_(port),
@@ -41,7 +41,7 @@ Beacon::Beacon(const Hosts& hosts, size_t machine, uint16_t port, uint64_t run, 
       answered_(clock_now()),
       has_clock_(machine == 0),
       peers_(machine == 0 ? hosts.machines.size() : 0, {.heard = clock_now()}),
-      witness_(std::move(witness)),
+      observer_(std::move(observer)),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {
   static_assert(sizeof(Beat) != sizeof(Answer), "the length tells them apart");
 }
@@ -98,7 +98,7 @@ void Beacon::serve(const std::stop_token& stop) {
       if (const auto answer = read_as<Answer>(datagram.bytes, own_.run)) hear(*answer);
     }
     if (clock_now() >= next_beat) {
-      next_beat = clock_now() + (hosts_.outside ? kWitnessedBeat : kBeat);
+      next_beat = clock_now() + (hosts_.outside ? kObservedBeat : kBeat);
       if (machine_ == 0) sum_up();
       beat();
     }
@@ -120,7 +120,7 @@ void Beacon::hear(const Beat& beat) {
   const Machine& from = hosts_.machines[beat.machine];
   for (const int site : from.sites) own_.heard.at(site) = lab_now();
   if (machine_ != 0) return;
-  for (const int site : from.sites) witness_.hear(site, beat.heard, lab_now());
+  for (const int site : from.sites) observer_.hear(site, beat.heard, lab_now());
   Peer& peer = peers_[beat.machine];
   peer = {std::max(peer.arrivals, beat.arrivals), clock_now()};
   Answer answer = latest_;
@@ -148,7 +148,7 @@ void Beacon::adjust_clock() {
 }
 
 void Beacon::sum_up() {
-  const std::vector<Time>& seen = witness_.look(zero_, lab_now());
+  const std::vector<Time>& seen = observer_.look(zero_, lab_now());
   std::ranges::copy(seen, latest_.seen_at.begin());
   latest_.sightings = static_cast<uint32_t>(seen.size());
   for (size_t machine = 0; machine < peers_.size(); ++machine) {
@@ -160,7 +160,7 @@ void Beacon::sum_up() {
 
 bool Beacon::is_dark(size_t machine) const {
   return std::ranges::any_of(hosts_.machines[machine].sites,
-                             [&](int site) { return witness_.is_dark(site); });
+                             [&](int site) { return observer_.is_dark(site); });
 }
 
 }  // namespace ff::lab

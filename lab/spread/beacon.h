@@ -8,7 +8,7 @@
 
 #include "io/udp_socket.h"
 #include "lab/fleet/hosts.h"
-#include "lab/spread/witness.h"
+#include "lab/spread/observer.h"
 
 namespace ff::lab {
 
@@ -16,7 +16,7 @@ class Beacon {
  public:
   // Machines with another `run` are not heard. It sets lab_now() to the first machine's clock, and keeps it
   // so.
-  Beacon(const Hosts& hosts, size_t machine, uint16_t port, uint64_t run, Witness witness);
+  Beacon(const Hosts& hosts, size_t machine, uint16_t port, uint64_t run, Observer observer);
 
   // This machine has come to the next meeting point.
   void arrive();
@@ -81,7 +81,7 @@ class Beacon {
   Duration clock_error_{};
   // The first machine's.
   std::vector<Peer> peers_;
-  Witness witness_;
+  Observer observer_;
   Time zero_ = kNever;
 
   std::jthread thread_;

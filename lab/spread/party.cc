@@ -35,7 +35,7 @@ Party::Party(const Invitation& invitation, const Scenario& scenario, const std::
   if (invitation.hosts.outside) awaited_ = awaited_sightings(timeline);
   while (std::time(nullptr) < invitation.start_s) idle();
   beacon_.emplace(invitation.hosts, invitation.machine, kClaimPort, run_,
-                  Witness(awaited_, scenario.topology.sites));
+                  Observer(awaited_, scenario.topology.sites));
   meet(idle);
 }
 

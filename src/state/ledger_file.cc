@@ -59,12 +59,12 @@ LedgerStamp stamp_of(std::string_view format, const Config& config, const Descri
 }
 
 // It goes by the file and not by its folder, which a successor's configuration may name otherwise.
-TableWitness witness_of(const Config& config, const Descriptor& file) {
+TableWatermark watermark_of(const Config& config, const Descriptor& file) {
   TableOwner owner = TableOwner::of(config, file.get());
   owner.name = fmt::format("ledger/{}/{}/{}", config.forwarder_number, owner.inode, owner.born);
-  std::optional<TableWitness> witness = TableWitness::find_or_make(owner, "/");
-  if (!witness) throw std::runtime_error("a ledger needs a small file in /dev/shm too");
-  return std::move(*witness);
+  std::optional<TableWatermark> watermark = TableWatermark::find_or_make(owner, "/");
+  if (!watermark) throw std::runtime_error("a ledger needs a small file in /dev/shm too");
+  return std::move(*watermark);
 }
 
 // Those need room for each change of a page. With none, the packet thread waits for seconds, or gets SIGBUS.
@@ -136,13 +136,13 @@ std::unique_ptr<LedgerFile> LedgerFile::open(const Config& config, Inheritance& 
 LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successor)
     : file_(std::move(locked)),
       mapping_(Mapping::of_file(file_.get(), kMostBytes)),
-      witness_(witness_of(config, file_)) {
-  const Time witnessed = witness_.written_at();  // First, since a predecessor may be writing.
+      watermark_(watermark_of(config, file_)) {
+  const Time marked_at = watermark_.written_at();  // First, since a predecessor may be writing.
   const Head wanted{.stamp = stamp_of(kFormat, config, file_)};
   Head head{};
   checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
   size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
-  const bool may_be_old = witnessed == Time{} ? !is_successor : head.written_at < witnessed;
+  const bool may_be_old = marked_at == Time{} ? !is_successor : head.written_at < marked_at;
   const bool is_trusted = head.id != 0 && !may_be_old;
   bool is_whole = size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes;
   if (const size_t found = size_; is_trusted && is_whole && !is_successor && head.stamp == wanted.stamp)
@@ -162,8 +162,8 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
     size_ = 0;
     if (!grow(kLedgerStepBytes)) throw std::runtime_error("there is no room for the ledger");
     head = wanted;
-    head.written_at = std::max(clock_now(), witnessed + 1us);
-    witness_.set_written_at(head.written_at);
+    head.written_at = std::max(clock_now(), marked_at + 1us);
+    watermark_.set_written_at(head.written_at);
     while (head.id == 0) randombytes_buf(&head.id, sizeof head.id);
     checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
   }
@@ -200,10 +200,10 @@ void LedgerFile::drop_bookmark() {
 
 Time& LedgerFile::written_at() const { return reinterpret_cast<Head*>(mapping_.bytes().data())->written_at; }
 
-// The witness then stays ahead, so the next process finds the file old too.
+// The watermark then stays ahead, so the next process finds the file old too.
 bool LedgerFile::is_latest() {
-  const Time witnessed = witness_.written_at();
-  if (!is_outdated_ && std::atomic_ref(written_at()).load(std::memory_order_acquire) < witnessed) {
+  const Time marked_at = watermark_.written_at();
+  if (!is_outdated_ && std::atomic_ref(written_at()).load(std::memory_order_acquire) < marked_at) {
     is_outdated_ = true;
     spdlog::warn("an older copy has been written over the ledger, so this forwarder goes on without one");
   }
@@ -212,9 +212,9 @@ bool LedgerFile::is_latest() {
 
 // Only the order of these times matters, so it counts and reads no clock.
 void LedgerFile::on_written() {
-  const Time next = witness_.written_at() + 1us;
+  const Time next = watermark_.written_at() + 1us;
   if (is_latest()) std::atomic_ref(written_at()).store(next, std::memory_order_release);
-  witness_.set_written_at(next);
+  watermark_.set_written_at(next);
 }
 
 void LedgerFile::on_damaged() {

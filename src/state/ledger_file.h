@@ -1,5 +1,5 @@
 // The file that holds a forwarder's ledger. It is good for as long as every write to it is sure to be there:
-// it outlives the process, and is blank again after a reboot, or if it is a copy. A witness tells an older
+// it outlives the process, and is blank again after a reboot, or if it is a copy. A watermark tells an older
 // copy in the same file, so it is blank too if that has gone.
 #pragma once
 
@@ -9,7 +9,7 @@
 #include "fabric/base/ports.h"
 #include "io/inheritance.h"
 #include "io/mapping.h"
-#include "state/table_witness.h"
+#include "state/table_watermark.h"
 
 namespace ff {
 
@@ -37,7 +37,7 @@ class LedgerFile final : public LedgerMemory {
 
   Descriptor file_;
   Mapping mapping_;
-  TableWitness witness_;
+  TableWatermark watermark_;
   bool is_outdated_ = false;
   bool is_damaged_ = false;
   uint64_t id_ = 0;

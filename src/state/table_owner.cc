@@ -129,7 +129,7 @@ void TableOwner::write(const fs::path& state_dir) const {
       {"fabric", fabric},
       {"inode", inode},
       {"born", born},
-      {"witness", witness}}.dump();
+      {"witness", watermark}}.dump();
   const fs::path path = state_dir / kFile;
   if (!fs::exists(path) || read_small_file(path) != text) replace_file(path, text);
 }
@@ -142,7 +142,7 @@ void TableOwner::follow_move(const fs::path& state_dir, const TableOwner& from, 
     owner->born = to.born;
     owner->write(state_dir);
   } catch (const std::exception& error) {
-    spdlog::warn("{}", error.what());  // The table may be blank, or its witness vouch for it.
+    spdlog::warn("{}", error.what());  // The table may be blank, or its watermark vouch for it.
   }
 }
 

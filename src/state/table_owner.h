@@ -11,10 +11,11 @@ struct TableOwner {
   std::string name;
   Endpoint address;
   Endpoint wan_address;
-  std::string fabric;    // The fingerprint of its hash seed.
-  uint64_t inode = 0;    // The table's.
-  uint64_t born = 0;     // When that file was made, since inodes are reused. 0 if it is not known.
-  uint64_t witness = 0;  // TableWitness::changed_at() of the table's witness, or 0.
+  std::string fabric;  // The fingerprint of its hash seed.
+  uint64_t inode = 0;  // The table's.
+  uint64_t born = 0;   // When that file was made, since inodes are reused. 0 if it is not known.
+  uint64_t watermark =
+      0;  // TableWatermark::changed_at() of the table's watermark, or 0. Stored as "witness".
 
   static TableOwner of(const Config& config, int table);
   // Nothing for a table of 0.3.0 or before, or one that the operator has vouched for.

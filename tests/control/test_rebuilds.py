@@ -71,13 +71,13 @@ def test_a_host_that_fences_itself_with_no_players_is_not_waited_out(files: Fabr
     files.start("west-agent")
     first = eventually(lambda: files.status("west-agent"))["self"]["id"]
     mapped = Path(f"/proc/{files.processes['west-agent'].pid}/maps").read_text().split()
-    witness = next(Path(word) for word in mapped if "flowfabric-witness-" in word)
+    watermark = next(Path(word) for word in mapped if "flowfabric-witness-" in word)
     files.kill("west-agent")
-    # Any node that starts on this machine removes a witness whose fence is an hour old.
+    # Any node that starts on this machine removes a watermark whose fence is an hour old.
     just_now_us = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
-    for path, offset in (files.folder / "west-state/table", 40), (witness, 0):
+    for path, offset in (files.folder / "west-state/table", 40), (watermark, 0):
         with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-            # The time of its fence. It is read first, as an agent does, or the witness would seem restored.
+            # The time of its fence. It is read first, as an agent does, or the watermark would seem restored.
             assert struct.unpack_from("=q", memory, offset)[0] > just_now_us
             struct.pack_into("=q", memory, offset, just_now_us)
     files.start("west-agent")

@@ -155,7 +155,7 @@ def test_an_older_table_in_the_same_file_starts_afresh_in_a_container(fabric: Fa
     assert fabric.stored(f"retired/{west}"), "it was forgotten on the word of an empty table"
 
 
-def test_leaving_with_an_empty_table_and_no_witness_forgets_nobody(fabric: Fabric) -> None:
+def test_leaving_with_an_empty_table_and_no_watermark_forgets_nobody(fabric: Fabric) -> None:
     state, saved = save_state(fabric)
     fabric.player_of("west")
     west = fabric.status(AGENT)["self"]["id"]
@@ -209,17 +209,17 @@ def test_a_moved_table_that_the_operator_vouches_for_opens_without_etcd(fabric: 
     assert (after["self"], after["holds"]) == (before["self"], before["holds"])
 
 
-def witness_of(fabric: Fabric) -> Path:
+def watermark_of(fabric: Fabric) -> Path:
     maps = Path(f"/proc/{fabric.processes[AGENT].pid}/maps").read_text()
     return Path(next(word for word in maps.split() if "flowfabric-witness-" in word))
 
 
 @pytest.mark.parametrize("restarted", [[], ["west-forwarder"]])
-def test_a_backup_that_has_the_witness_too_starts_afresh(fabric: Fabric, restarted: list[str]) -> None:
+def test_a_backup_that_has_the_watermark_too_starts_afresh(fabric: Fabric, restarted: list[str]) -> None:
     before = fabric.status(AGENT)["self"]["id"]
     backup = fabric.folder / "backup.tar"
     fabric.processes[AGENT].send_signal(signal.SIGSTOP)
-    subprocess.run(["tar", "-cSPf", backup, witness_of(fabric), fabric.folder / "west-state"], check=True)
+    subprocess.run(["tar", "-cSPf", backup, watermark_of(fabric), fabric.folder / "west-state"], check=True)
     fabric.processes[AGENT].send_signal(signal.SIGCONT)
     eventually(lambda: fabric.player_of("west"))
     await_a_heard_beat(fabric)
@@ -230,7 +230,7 @@ def test_a_backup_that_has_the_witness_too_starts_afresh(fabric: Fabric, restart
     eventually(lambda: fabric.status(AGENT)["self"]["id"] != before)
 
 
-def test_only_a_witness_that_was_never_restored_frees_a_table_from_doubt(fabric: Fabric) -> None:
+def test_only_a_watermark_that_was_never_restored_frees_a_table_from_doubt(fabric: Fabric) -> None:
     """If every forwarder has restarted too, nothing else keeps an older copy from freeing UDP flows."""
 
     def is_doubted_after_start() -> bool:
@@ -239,18 +239,18 @@ def test_only_a_witness_that_was_never_restored_frees_a_table_from_doubt(fabric:
         with (fabric.folder / "west-state/table").open("rb") as table:
             return bool(struct.unpack_from("=H", table.read(20), 18)[0])
 
-    witness = witness_of(fabric)
+    watermark = watermark_of(fabric)
     for _ in range(2):
         fabric.kill(AGENT)
         assert not is_doubted_after_start()
     fabric.kill(AGENT)
-    witness.write_bytes(witness.read_bytes())
+    watermark.write_bytes(watermark.read_bytes())
     assert is_doubted_after_start()
 
 
 @pytest.mark.parametrize("lock", [fcntl.LOCK_UN, fcntl.LOCK_SH], ids=["unlocked", "locked"])
 def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric, lock: int) -> None:
-    """A reader of /proc can keep a dead agent's lock on its witness."""
+    """A reader of /proc can keep a dead agent's lock on its watermark."""
     before = fabric.status(AGENT)["self"]["id"]
     fabric.kill(AGENT)
     _, saved = save_state(fabric)
@@ -261,8 +261,8 @@ def test_a_move_that_is_rolled_back_starts_afresh(fabric: Fabric, lock: int) -> 
     fabric.player_of("west")
     assert fabric.status(AGENT)["self"]["id"] == before
     fabric.edit(AGENT, '"saved"', '"west-state"')
-    with witness_of(fabric).open() as witness:
-        fcntl.flock(witness, lock)
+    with watermark_of(fabric).open() as watermark:
+        fcntl.flock(watermark, lock)
         fabric.restart(AGENT)
         assert eventually(lambda: fabric.status(AGENT))["self"]["id"] != before
     eventually(lambda: "a copy of it has been in use" in fabric.log(AGENT))

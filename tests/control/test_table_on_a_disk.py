@@ -53,7 +53,7 @@ def assert_keeps(fabric: Fabric, before: dict, port: int) -> None:
 
 
 def test_a_container_keeps_it_on_the_disk_and_the_machine_moves_it_whole(files: Fabric, table: Path) -> None:
-    """The table of an earlier release lies there too. No witness has followed this one."""
+    """The table of an earlier release lies there too. No watermark has followed this one."""
     restart_blank_in_a_container(files)
     port = eventually(lambda: files.player_of("west"))
     before = files.status(AGENT)

@@ -28,7 +28,7 @@ struct DoubtedTable {
   }
   void restart() {
     fabric.crash_agent(kHost);
-    has_witness ? fabric.agent(kHost)->check_table() : fabric.agent(kHost)->doubt_table();
+    has_watermark ? fabric.agent(kHost)->check_table() : fabric.agent(kHost)->doubt_table();
   }
   // Returns whether the agent goes on with it.
   bool takes_up(const Owned& table) {
@@ -40,7 +40,7 @@ struct DoubtedTable {
   }
 
   WiredFabric fabric;
-  bool has_witness = false;
+  bool has_watermark = false;
 };
 
 TEST(OlderTable, IsGivenUpBeforeItDeniesAFlow) {
@@ -99,7 +99,7 @@ TEST(OlderTable, IsGivenUpThoughAnotherSitesMonitorAnswersFirst) {
 // The copy lacks the host's flows. The host takes no new ones, so one whose votes are freed goes to another.
 struct AnOlderCopy : testing::TestWithParam<bool> {
   AnOlderCopy() {
-    host.has_witness = GetParam();
+    host.has_watermark = GetParam();
     const Owned older = host.save();
     host.open_flows(200ms);
     elsewhere = fabric.holds(5) + fabric.holds(6);
@@ -121,7 +121,7 @@ struct AnOlderCopy : testing::TestWithParam<bool> {
   size_t elsewhere = 0;
 };
 
-TEST_P(AnOlderCopy, IsGivenUpWhateverItsWitnessSays) {
+TEST_P(AnOlderCopy, IsGivenUpWhateverItsWatermarkSays) {
   host.restart();
   expect_it_to_be_given_up();
 }
@@ -143,7 +143,7 @@ TEST_P(AnOlderCopy, IsGivenUpHoweverLateItsMonitorAnswers) {
   expect_it_to_be_given_up();
 }
 
-INSTANTIATE_TEST_SUITE_P(WithAWitness, AnOlderCopy, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(WithAWatermark, AnOlderCopy, testing::Bool());
 
 TEST(KnownIssueOlderTable, IsGivenUpThoughEveryForwarderHasRestarted) {
   DoubtedTable host;
@@ -159,7 +159,7 @@ TEST(KnownIssueOlderTable, IsGivenUpThoughEveryForwarderHasRestarted) {
 
 TEST(OlderTable, TheLatestIsKeptThoughItsHoldsNumbersWrapRound) {
   DoubtedTable host;
-  host.has_witness = true;
+  host.has_watermark = true;
   host.header().last_hold_id = UINT32_MAX - 200'000;
   for (uint16_t port = 1; port <= 200; ++port) {
     if (port % 20 == 0) host.restart();
@@ -177,7 +177,7 @@ TEST(ATableWithAZeroedBlock, KeepsEveryHoldOrIsGivenUp) {
   size_t given_up = 0;
   for (size_t at = kBlock; at < 16 * kBlock; at += kBlock) {
     DoubtedTable host;
-    host.has_witness = true;
+    host.has_watermark = true;
     for (uint16_t port = 1; port <= 150; ++port)
       host.fabric.from_player(1, udp_packet(flow_from(port, Protocol::kUdp)));
     host.fabric.run_for(200ms);
@@ -196,7 +196,7 @@ TEST(ATableWithAZeroedBlock, KeepsEveryReplayMarkOrIsGivenUp) {
   constexpr size_t kBlock = 2 * sizeof(ReplayMarks::Record);
   for (const size_t at : {size_t{0}, kBlock, 4 * kBlock}) {
     DoubtedTable host;
-    host.has_witness = true;
+    host.has_watermark = true;
     host.open_flows(200ms);
     const Owned whole = host.save();
     Owned damaged = whole;
@@ -366,7 +366,7 @@ TEST(OlderTable, DoesSoBesideASilentSiteUntilItsFlowsHaveEnded) {
   }
 }
 
-TEST(OlderTable, NorDoesTheNextAgentThoughItHasAWitness) {
+TEST(OlderTable, NorDoesTheNextAgentThoughItHasAWatermark) {
   UnexposedTable host;
   host.fabric.crash_agent(DoubtedTable::kHost);
   host.fabric.run_for(1s);
@@ -500,7 +500,7 @@ TEST(OlderTable, SendsNoErrorToATupleThatReopenedAfterAPause) {
 }
 
 // Earlier releases wrote the number of shards in four bytes, where it now shares them with the time.
-TEST(OlderTable, OfAnEarlierReleaseKeepsNoVoteIfItHasAWitness) {
+TEST(OlderTable, OfAnEarlierReleaseKeepsNoVoteIfItHasAWatermark) {
   DoubtedTable host;
   std::memcpy(&host.fabric.table(DoubtedTable::kHost)[16], &host.fabric.settings.shards, sizeof(uint32_t));
   host.fabric.crash_agent(DoubtedTable::kHost);

@@ -111,7 +111,7 @@ TEST_F(ReplyTestTest, SoIsOneOfTheWholeSite) {
   EXPECT_TRUE(faults_within(2500ms));
 }
 
-TEST_F(ReplyTestTest, OneWitnessIsEnoughToFindIt) {
+TEST_F(ReplyTestTest, OneListenerIsEnoughToFindIt) {
   fabric_.frozen = {1, 4};
   drops_ = checks_the_host;
   EXPECT_TRUE(faults_within(3s));

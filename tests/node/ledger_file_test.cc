@@ -131,7 +131,7 @@ TEST_F(LedgerFileTest, IsGivenUpIfAnOlderCopyIsWrittenIntoItWhileItIsInUse) {
   expect_blank();
 }
 
-TEST_F(LedgerFileTest, IsBlankIfItsWitnessHasGone) {
+TEST_F(LedgerFileTest, IsBlankIfItsWatermarkHasGone) {
   {
     const std::unique_ptr<LedgerFile> ledger = open();
     std::ifstream maps("/proc/self/maps");

@@ -77,7 +77,7 @@ TEST(ARolledBackTable, RefusesUdpFlowsUntilItsOwnHaveEndedIfTheLedgersAreLostToo
 }
 
 // That is the twin of this one, whose table is the latest.
-TEST(KnownIssueTablesWithNoWitness, RefuseNoUdpFlowThoughTheLedgersAreLost) {
+TEST(KnownIssueTablesWithNoWatermark, RefuseNoUdpFlowThoughTheLedgersAreLost) {
   RolledBack stage(/*with_ledgers=*/false, /*backends=*/1);
   stage.host.copy_table();
   stage.roll_back();

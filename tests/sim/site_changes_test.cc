@@ -223,17 +223,17 @@ TEST(Sites, OneOutlivesTheCrashOfItsForwarder) {
   }
 }
 
-TEST(Sites, TwoOutliveALossOnlyWithAWitness) {
-  for (const bool has_witness : {true, false}) {
+TEST(Sites, TwoOutliveALossOnlyWithATiebreaker) {
+  for (const bool has_tiebreaker : {true, false}) {
     Plan plan = changing(3, 1);
     plan.sites.back().hosts = 0;
     ChangingStage stage(plan);
     stage.fleet.forwarders.back().drain();
-    if (has_witness) stage.world.etcd.add_site(2);
+    if (has_tiebreaker) stage.world.etcd.add_site(2);
     stage.run_for(5s);
     stage.darken(0);
     stage.run_for(3s);
-    EXPECT_EQ(stage.newcomers_turned_away(), has_witness ? 0U : 48U);
+    EXPECT_EQ(stage.newcomers_turned_away(), has_tiebreaker ? 0U : 48U);
   }
 }
 

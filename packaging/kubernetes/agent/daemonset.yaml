@@ -54,14 +54,14 @@ spec:
           volumeMounts:
             - {name: files, mountPath: /etc/flowfabric, readOnly: true}
             - {name: state, mountPath: /run/flowfabric}
-            - {name: witness, mountPath: /dev/shm}
+            - {name: watermark, mountPath: /dev/shm}
             - {name: tun, mountPath: /dev/net/tun}
       volumes:
         - name: files
           secret: {secretName: flowfabric, defaultMode: 0400}
         - name: state
           hostPath: {path: /run/flowfabric, type: DirectoryOrCreate}
-        - name: witness
+        - name: watermark
           hostPath: {path: /dev/shm/flowfabric, type: DirectoryOrCreate}
         - name: tun
           hostPath: {path: /dev/net/tun, type: CharDevice}

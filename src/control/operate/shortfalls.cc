@@ -236,7 +236,7 @@ Outlook outlook_after(const Survey& survey, const Loss& loss) {
   if (survey.revision == Revision::kNone) return outlook;
   if (loss.kind != Loss::Kind::kBackends) note(lack_of_ways_in(survey, loss));
   note(lack_of_exits(survey, loss));
-  std::map<ServiceId, const HostRecord*> witnesses;  // One with a weight comes last, and meets both needs.
+  std::map<ServiceId, const HostRecord*> examples;  // One with a weight comes last, and meets both needs.
   for (const auto& [need, supply] : supplies_after(survey, loss)) {
     if (!supply.is_needed) continue;
     if (supply.left.empty()) {
@@ -244,10 +244,10 @@ Outlook outlook_after(const Survey& survey, const Loss& loss) {
           {lack_of_backends(survey, loss, need.first, supply.shrinks), supply.shrinks});
     } else {
       // One host is enough. By chance, so that commands that run at once seldom hold each other up.
-      witnesses[need.first] = supply.left[randombytes_uniform(supply.left.size())];
+      examples[need.first] = supply.left[randombytes_uniform(supply.left.size())];
     }
   }
-  for (const auto& [service, host] : witnesses) outlook.premise.hosts.emplace(host->node.site, host->name);
+  for (const auto& [service, host] : examples) outlook.premise.hosts.emplace(host->node.site, host->name);
   return outlook;
 }
 

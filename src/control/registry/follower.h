@@ -55,8 +55,8 @@ class Follower {
   // Since begin_at(), the watch has stayed with that member, and that has never been away.
   bool is_unbroken() const { return unbroken_; }
   size_t watched_member() const { return wanted_endpoint_; }
-  // It has followed a cluster that was only a guess, and `witness` has found most endpoints to be another.
-  bool was_misled(const etcd::Client& witness) const;
+  // It has followed a cluster that was only a guess, and `informant` has found most endpoints to be another.
+  bool was_misled(const etcd::Client& informant) const;
   // As check_watch() or run() last read it.
   FabricRecord fabric() const;
   // Empty for an agent.

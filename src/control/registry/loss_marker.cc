@@ -5,9 +5,9 @@
 namespace ff {
 
 // Another restore takes the mark away, and by then no node that could tell may be using etcd.
-bool LossMarker::keep_marked(const etcd::Client& witness) const {
+bool LossMarker::keep_marked(const etcd::Client& informant) const {
   etcd::Client client(config.etcd, patience, ending);
-  client.check_cluster_after(witness);
+  client.check_cluster_after(informant);
   const KeySpace keys(config);
   std::optional<EtcdRevision> marked_at;
   while (!ending.stop_requested()) {
@@ -38,9 +38,9 @@ bool LossMarker::keep_marked(const etcd::Client& witness) const {
   return false;
 }
 
-void LossMarker::mark_loss(const etcd::Client& witness, const WentBack& loss) const {
+void LossMarker::mark_loss(const etcd::Client& informant, const WentBack& loss) const {
   const bool has_proof = loss.has_proof && has_followed();  // A table alone is no reason to end other nodes.
-  mark(witness, [&](Store& store) {
+  mark(informant, [&](Store& store) {
     // The evidence may be older than a rebuild, as a read waits for a revision that etcd has lost.
     store.record_lost_history(follower.fabric().identity, has_proof, [&] {
       return follower.has_missed_rebuild(store.client().run(etcd::Txn().read(store.keys().rebuilt())));
@@ -48,8 +48,8 @@ void LossMarker::mark_loss(const etcd::Client& witness, const WentBack& loss) co
   });
 }
 
-void LossMarker::mark_gone(const etcd::Client& witness, bool is_new) const {
-  mark(witness, [&](Store& store) {
+void LossMarker::mark_gone(const etcd::Client& informant, bool is_new) const {
+  mark(informant, [&](Store& store) {
     // After the fabric's record is read, or a rebuild could end in between.
     store.record_lost_fabric(follower.fabric(), [&] {
       const std::string key = store.keys().rebuilt();
@@ -61,11 +61,11 @@ void LossMarker::mark_gone(const etcd::Client& witness, bool is_new) const {
 }
 
 // The other members may be a healthy cluster that this one has left.
-void LossMarker::mark(const etcd::Client& witness, absl::FunctionRef<void(Store&)> write) const {
+void LossMarker::mark(const etcd::Client& informant, absl::FunctionRef<void(Store&)> write) const {
   // Then it is this node's history that is false, and perhaps its id.
-  if (follower.was_misled(witness)) return on_misled();
+  if (follower.was_misled(informant)) return on_misled();
   Config alone = config;
-  alone.etcd.endpoints = {config.etcd.endpoints.at(witness.endpoint())};
+  alone.etcd.endpoints = {config.etcd.endpoints.at(informant.endpoint())};
   try {
     if (!writes.has_keys_of(follower.fabric())) return;
     Store store(alone, patience, ending);

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "fabric/knowledge.h"
+#include "fabric/transport/transport.h"
 
 namespace ff {
 

@@ -1,5 +1,6 @@
 #include "fabric/cluster/steward.h"
 
+#include "fabric/base/invariant.h"
 #include "fabric/cluster/member.h"
 #include "fabric/peers/epochs.h"
 
@@ -274,6 +275,9 @@ void Steward::change_roll_and_panels() {
   const Duration after = (leads_site() ? Duration{} : kStandInForSiblingAfter) +
                          (leads_fabric() ? Duration{} : kStandInForMonitorsAfter);
   if (node_.clocks.awake() - *panels_wanted_since_ < after) return;
+  const SiteSet now = node_.peers.membership()->site_record.roll.sites;
+  invariant(!roll || (roll->sites | now).size() <= (roll->sites & now).size() + 1,
+            "rule 12: the roll changes by one site at a time");
   if (roll && roll_asked_.is_due(roll->based_on, node_.now())) ports_.change_membership(*roll);
   if (table != nullptr) ask_for(*table, panel_watch_.terms());
 }

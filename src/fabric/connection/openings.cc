@@ -487,6 +487,7 @@ void Openings::fail(Opening& opening, msg::Refusal why) {
 Time Openings::tick() {
   admission_.tick();
   answers_.tick();
+  slow_runners_.tick();
   left_.tick(node_.now());
   const Time starts_due =
       std::min({challenge_some(), start_some(), check_last_tries(), second_copies_.tick()});

@@ -1,5 +1,6 @@
 #include "fabric/gate/home_notices.h"
 
+#include "fabric/base/invariant.h"
 #include "fabric/cluster/affinity.h"
 
 namespace ff {
@@ -62,6 +63,7 @@ Time HomeNotices::announce_quiet() {
 }
 
 void HomeNotices::release(const Key& key) {
+  invariant(table_.find(key) == nullptr, "rule 6: a host releases only a tuple that it does not hold");
   if (!kept_votes_.may_free(key.flow)) return;
   if (Peer* home = view_.spreader(key.shard))
     node_.transport.send(*home, msg::Release{key.flow, node_.self.id, ballot_floor(node_.clocks), true});

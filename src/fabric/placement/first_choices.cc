@@ -109,7 +109,7 @@ void FirstChoices::tell_other_homes(Choice& choice) {
   choice.unaware = (choice.unaware & SiteSet::first(node_.settings.sites)).where([&](SiteId site) {
     return seats_.health(shard, site) != Health::kDead;
   });
-  if (choice.unaware.empty() || age >= kDeadline || (age > Duration{} && !node_.load.may_resend()))
+  if (choice.unaware.empty() || age >= kDeadline || (age > Duration{} && !load_.may_resend()))
     return choices_.schedule(choice, choice.since + kChoiceLasts);
   seats_.send(shard, msg::Settle{choice.id, choice.flow, choice.host, /*is_final=*/true}, ~choice.unaware);
   choices_.schedule(choice, node_.now() + kBetweenQuestions);

@@ -13,8 +13,9 @@ namespace ff {
 
 class FirstChoices {
  public:
-  FirstChoices(const Knowledge& node, Transport& transport, Seats& seats, const Residents& residents)
-      : node_(node), transport_(transport), seats_(seats), residents_(residents) {}
+  FirstChoices(const Knowledge& node, Transport& transport, Load& load, Seats& seats,
+               const Residents& residents)
+      : node_(node), transport_(transport), load_(load), seats_(seats), residents_(residents) {}
 
   void on_place(Peer& from, const msg::Place& place);
   void on_settle(Peer& from, const msg::Settle& request);
@@ -47,6 +48,7 @@ class FirstChoices {
 
   const Knowledge& node_;
   Transport& transport_;
+  Load& load_;
   Seats& seats_;
   const Residents& residents_;
   Pending<Choice, true> choices_{node_.hasher, node_.first_id};

@@ -1,6 +1,6 @@
-// A table with no witness may be an older copy that no monitor can expose, and lack UDP flows that are still
-// open. To deny such a flow would free its votes, and give it to a second server. So the host frees no UDP
-// vote for as long as a flow may be idle, and the votes lead each of those flows back to it.
+// A table with no watermark may be an older copy that no monitor can expose, and lack UDP flows that are
+// still open. To deny such a flow would free its votes, and give it to a second server. So the host frees no
+// UDP vote for as long as a flow may be idle, and the votes lead each of those flows back to it.
 //
 // Where that is not enough, the flow is refused. A vote names no backend, so a host with several servers
 // answers as a closed port would, unless every grant says that the flow is new. And a home that rebuilds from
@@ -18,7 +18,7 @@ class KeptVotes {
   void begin() { header_.keeps_udp_votes_s = kUdpIdle / 1s; }
   bool are_kept() const { return header_.keeps_udp_votes_s > 0; }
   uint16_t seconds_left() const { return header_.keeps_udp_votes_s; }
-  // Even with a witness, the monitors have the last word.
+  // Even with a watermark, the monitors have the last word.
   bool may_free(const Flow& flow) const {
     return !last_beat_.awaits_answer() && (flow.is_tcp() || !are_kept());
   }

@@ -62,7 +62,7 @@ struct Behind {  // The home has the Copy's configuration, and has not caught up
 };
 struct LastHold {  // A restarted agent's question, and a forwarder's answer: see fabric/recovery/last_hold.h.
   HoldId hold;     // The last that the table had given, or that the forwarder has lately heard of.
-  bool is_doubted = false;  // The table has no witness.
+  bool is_doubted = false;  // The table has no watermark.
 };
 
 }  // namespace ff::msg

@@ -133,23 +133,23 @@ void ReplyTest::start_trial(Test& test) {
   }
   if (far_sites.empty()) return;
   std::ranges::rotate(far_sites, far_sites.begin() + static_cast<ptrdiff_t>(test.turn % far_sites.size()));
-  Peer* witness = forwarder_in(far_sites.front(), test.turn / far_sites.size());
-  if (witness == nullptr || (test.exit != NodeId::kNone && exit == nullptr)) return;
+  Peer* listener = forwarder_in(far_sites.front(), test.turn / far_sites.size());
+  if (listener == nullptr || (test.exit != NodeId::kNone && exit == nullptr)) return;
 
   ++last_trial_;
   trials_[last_trial_ % trials_.size()] = {last_trial_, static_cast<size_t>(&test - tests_.data()), now};
   for (int copies = is_doubted ? kCopiesOfAProbe : 1; copies > 0; --copies)
-    send(kAnycast, test.source, witness->info.wan_address, exit);
-  if (is_doubted) send_controls(test, own_site, *witness, far_sites);
+    send(kAnycast, test.source, listener->info.wan_address, exit);
+  if (is_doubted) send_controls(test, own_site, *listener, far_sites);
   test.unheard_since = std::min(test.unheard_since, now);
   if (exit == nullptr) silent_since_ = std::min(silent_since_, now);
   if (now - std::max(test.unheard_since, test.missed_at) < kHurryLasts)
-    test.due = now + kBetweenTrials + (is_doubted ? Duration{} : node_.peers.round_trip(*witness));
+    test.due = now + kBetweenTrials + (is_doubted ? Duration{} : node_.peers.round_trip(*listener));
 }
 
-void ReplyTest::send_controls(const Test& test, SiteId own_site, Peer& witness,
+void ReplyTest::send_controls(const Test& test, SiteId own_site, Peer& listener,
                               std::span<const SiteId> far_sites) {
-  const Endpoint& there = witness.info.wan_address;
+  const Endpoint& there = listener.info.wan_address;
   send(kOwnAddress, node_.self.address, there);
   Peer* neighbour = forwarder_in(own_site, test.turn);
   if (neighbour == nullptr) return;
@@ -157,8 +157,8 @@ void ReplyTest::send_controls(const Test& test, SiteId own_site, Peer& witness,
   Peer* third = far_sites.size() > 1 ? forwarder_in(far_sites[1], test.turn) : nullptr;
   if (third == nullptr) return;
   send(kThirdSite, test.source, there, third);
-  send(kInward, test.source, neighbour->info.wan_address, &witness);
-  // The witness may be behind a check itself. This shows less, but enough to leave an exit.
+  send(kInward, test.source, neighbour->info.wan_address, &listener);
+  // The listener may be behind a check itself. This shows less, but enough to leave an exit.
   if (test.exit != NodeId::kNone) send(kInward, test.source, neighbour->info.wan_address, third);
 }
 

@@ -1,9 +1,9 @@
 // Many networks let a machine send only from its own address. A host in one takes players and never answers
 // them, and nothing on the host shows it. So the agent sends a probe from each anycast address, the way that
-// its replies go, to a forwarder in another site: the witness.
+// its replies go, to a forwarder in another site: the listener.
 //
-// Silence alone proves nothing. The witness may be dead or cut off, and it or its network may well drop what
-// comes from the anycast address. A probe counts as missed only if the same witness hears, at the same time,
+// Silence alone proves nothing. The listener may be dead or cut off, and it or its network may well drop what
+// comes from the anycast address. A probe counts as missed only if the same listener hears, at the same time,
 // one from the host's own address, and one that a forwarder has sent from the anycast address. And a TCP
 // client that hears the host overrules any number of missed probes.
 //
@@ -51,13 +51,13 @@ class ReplyTest {
   void serialize(Archive& archive);
 
  private:
-  // Who sends a trial's probes to the witness.
+  // Who sends a trial's probes to the listener.
   enum Probe : uint8_t {
     kAnycast,     // The host, from the anycast address.
     kOwnAddress,  // The host, by the same way.
     kNeighbour,   // A forwarder of its site, from the anycast address, as are the next two.
     kThirdSite,   // A forwarder elsewhere, for a site that has the check on all its machines.
-    kInward,      // The witness, to the neighbour: a filter between the sites would stop this one too.
+    kInward,      // The listener, to the neighbour: a filter between the sites would stop this one too.
     kProbes,
   };
 
@@ -66,7 +66,7 @@ class ReplyTest {
     ServiceId service = 0;
     NodeId exit = NodeId::kNone;  // It sends the probes, if the test is of that exit alone.
     Time due{};
-    uint32_t turn = 0;  // It chooses the witness, and stays with one that hears.
+    uint32_t turn = 0;  // It chooses the listener, and stays with one that hears.
     Time proven_at{};
     Time unheard_since = Time::max();
     uint32_t misses = 0;
@@ -90,7 +90,7 @@ class ReplyTest {
   void list_tests();
   void start_next_trial(bool of_an_exit);
   void start_trial(Test& test);
-  void send_controls(const Test& test, SiteId own_site, Peer& witness, std::span<const SiteId> far_sites);
+  void send_controls(const Test& test, SiteId own_site, Peer& listener, std::span<const SiteId> far_sites);
   Peer* forwarder_in(SiteId site, size_t turn) const;
   // The host sends it itself, unless a forwarder is named.
   void send(Probe probe, const Endpoint& from, const Endpoint& to, Peer* by = nullptr);

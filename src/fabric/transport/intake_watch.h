@@ -17,8 +17,8 @@ class IntakeWatch {
     if (std::exchange(last_sender_, sender) != sender && received_ > 0) has_two_senders_ = true;
     if (++received_ + missing_ < kSample || now - began_at_ < kShortestSample) return;
     // With one sender, the fault may be that one's or its path's.
-    const bool has_witness = std::exchange(has_two_senders_, false) || far_ones_are_lost(now);
-    const bool is_bad = has_witness && 2 * missing_ > 3 * received_;
+    const bool is_borne_out = std::exchange(has_two_senders_, false) || far_ones_are_lost(now);
+    const bool is_bad = is_borne_out && 2 * missing_ > 3 * received_;
     if (is_bad && was_bad_) lossy_until_ = now + kRememberedFor;
     was_bad_ = is_bad;
     received_ = missing_ = 0;

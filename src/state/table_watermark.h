@@ -13,13 +13,13 @@
 
 namespace ff {
 
-class TableWitness {
+class TableWatermark {
  public:
   // A blank one if there was none, and nothing if none can be kept. Making one removes those long unused.
-  static std::optional<TableWitness> keep(const TableOwner& owner, const std::filesystem::path& state_dir);
-  static std::optional<TableWitness> find_or_make(const TableOwner& owner,
-                                                  const std::filesystem::path& state_dir);
-  static std::optional<TableWitness> find(const TableOwner& owner, const std::filesystem::path& state_dir);
+  static std::optional<TableWatermark> keep(const TableOwner& owner, const std::filesystem::path& state_dir);
+  static std::optional<TableWatermark> find_or_make(const TableOwner& owner,
+                                                    const std::filesystem::path& state_dir);
+  static std::optional<TableWatermark> find(const TableOwner& owner, const std::filesystem::path& state_dir);
   // Whether its host has since run on with a copy of it, in any folder.
   static bool is_overtaken(const TableOwner& owner, Bytes table);
 
@@ -41,8 +41,8 @@ class TableWitness {
  private:
   struct Progress;
 
-  explicit TableWitness(Descriptor file);
-  static std::optional<TableWitness> open_at(const std::filesystem::path& path, uid_t user);
+  explicit TableWatermark(Descriptor file);
+  static std::optional<TableWatermark> open_at(const std::filesystem::path& path, uid_t user);
   static void remove_unused();
   Progress& seen() const;
 

@@ -20,9 +20,9 @@ std::vector<Sighting> awaited_sightings(const std::vector<Event>& timeline);
 // When a machine last heard from each site.
 using LastHeard = std::array<Time, kMaxSites>;
 
-class Witness {
+class Observer {
  public:
-  Witness(std::vector<Sighting> awaited, int sites) : awaited_(std::move(awaited)), sites_(sites) {}
+  Observer(std::vector<Sighting> awaited, int sites) : awaited_(std::move(awaited)), sites_(sites) {}
 
   void hear(int site, const LastHeard& theirs, Time now);
   // The times of the sightings so far.

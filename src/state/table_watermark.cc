@@ -1,4 +1,4 @@
-#include "state/table_witness.h"
+#include "state/table_watermark.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -18,7 +18,7 @@
 namespace ff {
 
 // Each field is one store, since the agent may be killed between them.
-struct TableWitness::Progress {
+struct TableWatermark::Progress {
   struct alignas(uint64_t) Holds {
     NodeId owner;
     uint32_t last_id;
@@ -79,48 +79,50 @@ std::vector<fs::path> paths_with(std::string_view prefix) {
 
 }  // namespace
 
-TableWitness::TableWitness(Descriptor file)
+TableWatermark::TableWatermark(Descriptor file)
     : file_(std::move(file)), mapping_(Mapping::of_file(file_.get(), sizeof(Progress))) {
   std::ignore = written_at();  // If a write were the first to touch the page, that would change changed_at().
 }
 
-TableWitness::Progress& TableWitness::seen() const {
+TableWatermark::Progress& TableWatermark::seen() const {
   return *reinterpret_cast<Progress*>(mapping_.bytes().data());
 }
 
-std::optional<TableWitness> TableWitness::keep(const TableOwner& owner, const fs::path& state_dir) {
-  std::optional<TableWitness> witness = find(owner, state_dir);
-  if (witness) return witness;  // A restart: players wait, and there are no more files than before.
-  witness = find_or_make(owner, state_dir);
+std::optional<TableWatermark> TableWatermark::keep(const TableOwner& owner, const fs::path& state_dir) {
+  std::optional<TableWatermark> watermark = find(owner, state_dir);
+  if (watermark) return watermark;  // A restart: players wait, and there are no more files than before.
+  watermark = find_or_make(owner, state_dir);
   remove_unused();
-  if (!witness) {
+  if (!watermark) {
     spdlog::warn("cannot keep {}, so an older copy of the table may go unnoticed",
                  path_for(owner, state_dir).string());
   }
-  return witness;
+  return watermark;
 }
 
-std::optional<TableWitness> TableWitness::find_or_make(const TableOwner& owner, const fs::path& state_dir) {
-  std::optional<TableWitness> witness = find(owner, state_dir);
-  if (witness) return witness;
+std::optional<TableWatermark> TableWatermark::find_or_make(const TableOwner& owner,
+                                                           const fs::path& state_dir) {
+  std::optional<TableWatermark> watermark = find(owner, state_dir);
+  if (watermark) return watermark;
   const fs::path path = path_for(owner, state_dir);
   if (const int made = open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600); made >= 0) {
     const Descriptor file(made);
     const Progress none{};
-    if (flock(made, LOCK_SH) == 0 && write(made, &none, sizeof(none)) > 0) witness = open_at(path, geteuid());
-    if (!witness) unlink(path.c_str());
+    if (flock(made, LOCK_SH) == 0 && write(made, &none, sizeof(none)) > 0)
+      watermark = open_at(path, geteuid());
+    if (!watermark) unlink(path.c_str());
   }
-  return witness;
+  return watermark;
 }
 
-std::optional<TableWitness> TableWitness::find(const TableOwner& owner, const fs::path& state_dir) {
+std::optional<TableWatermark> TableWatermark::find(const TableOwner& owner, const fs::path& state_dir) {
   struct stat facts{};
   checked(stat(state_dir.c_str(), &facts), "cannot read " + state_dir.string());
   return open_at(path_for(owner, state_dir), facts.st_uid);
 }
 
 // Only this process's or `user`'s: anybody else could lie in it, or shrink it while it is mapped.
-std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t user) {
+std::optional<TableWatermark> TableWatermark::open_at(const fs::path& path, uid_t user) {
   const int opened = open(path.c_str(), kFlags);
   if (opened < 0) return std::nullopt;
   Descriptor file(opened);
@@ -128,14 +130,14 @@ std::optional<TableWitness> TableWitness::open_at(const fs::path& path, uid_t us
   if (fstat(opened, &facts) < 0 || facts.st_size != sizeof(Progress)) return std::nullopt;
   if (facts.st_uid != geteuid() && facts.st_uid != user) return std::nullopt;
   flock(opened, LOCK_SH | LOCK_NB);  // It fails only for one that is being removed.
-  return TableWitness(std::move(file));
+  return TableWatermark(std::move(file));
 }
 
-void TableWitness::remove_unused() {
+void TableWatermark::remove_unused() {
   std::error_code ignored;
   for (const fs::path& path : paths_with(kPrefix)) {
     if (is_recent(path)) continue;
-    const std::optional<TableWitness> other = open_at(path, geteuid());
+    const std::optional<TableWatermark> other = open_at(path, geteuid());
     if (other && other->seen().fenced_at < clock_now() - kKeptFor &&
         flock(other->file_.get(), LOCK_EX | LOCK_NB) == 0) {
       fs::remove(path, ignored);
@@ -145,31 +147,31 @@ void TableWitness::remove_unused() {
 
 // One whose agent runs is not this host's, whose address is ours by now, but that of a fabric with the same
 // key.
-bool TableWitness::is_overtaken(const TableOwner& owner, Bytes table) {
+bool TableWatermark::is_overtaken(const TableOwner& owner, Bytes table) {
   return std::ranges::any_of(paths_with(prefix_for(owner)), [&](const fs::path& path) {
-    const std::optional<TableWitness> other = open_at(path, geteuid());
+    const std::optional<TableWatermark> other = open_at(path, geteuid());
     return other && other->has_followed(table) && other->has_seen_later_than(table) &&
            header_of(table).fenced_at <= other->seen().fenced_at &&  // A restored etcd gives an id again.
            lockf(other->file_.get(), F_TEST, 0) == 0;
   });
 }
 
-uint64_t TableWitness::changed_at() const {
+uint64_t TableWatermark::changed_at() const {
   struct stat facts{};
-  checked(fstat(file_.get(), &facts), "cannot read the table's witness");
+  checked(fstat(file_.get(), &facts), "cannot read the table's watermark");
   return static_cast<uint64_t>((1s * facts.st_ctim.tv_sec + 1ns * facts.st_ctim.tv_nsec).count());
 }
 
-bool TableWitness::has_followed(Bytes table) const { return seen().holds.owner == header_of(table).owner; }
+bool TableWatermark::has_followed(Bytes table) const { return seen().holds.owner == header_of(table).owner; }
 
-bool TableWitness::has_seen_later_than(Bytes table) const {
+bool TableWatermark::has_seen_later_than(Bytes table) const {
   const HoldTable::Header& header = header_of(table);
   const Progress::Holds holds = seen().holds;
   return header.fenced_at < seen().fenced_at ||
          (header.owner == holds.owner && static_cast<int32_t>(header.last_hold_id - holds.last_id) < 0);
 }
 
-void TableWitness::follow(Bytes table) {
+void TableWatermark::follow(Bytes table) {
   if (has_seen_later_than(table))
     throw std::runtime_error("an older copy has been written over the agent's table");
   // A record lock ends with its process, before the sockets close. A lock by flock() lasts as long as the
@@ -180,13 +182,13 @@ void TableWitness::follow(Bytes table) {
   std::atomic_ref(seen().holds).store({header.owner, header.last_hold_id}, std::memory_order_relaxed);
 }
 
-void TableWitness::forget() { seen() = {}; }
+void TableWatermark::forget() { seen() = {}; }
 
-Time TableWitness::written_at() const {
+Time TableWatermark::written_at() const {
   return std::atomic_ref(seen().fenced_at).load(std::memory_order_acquire);
 }
 
-void TableWitness::set_written_at(Time time) {
+void TableWatermark::set_written_at(Time time) {
   std::atomic_ref(seen().fenced_at).store(time, std::memory_order_release);
 }
 

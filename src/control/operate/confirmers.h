@@ -8,9 +8,9 @@
 
 namespace ff {
 
-class Witnesses {
+class Confirmers {
  public:
-  Witnesses(const Config& config, AdminClient& admins) : config_(config), admins_(admins) {}
+  Confirmers(const Config& config, AdminClient& admins) : config_(config), admins_(admins) {}
 
   // Waits until a forwarder has read this etcd up to `written`. If no admin port answers, it calls them
   // through etcd itself. Throws Refused if some are registered and none does.
@@ -25,15 +25,15 @@ class Witnesses {
   Newest find_newest_copy();
 
  private:
-  struct Witness {
+  struct Confirmer {
     std::string name;
     NodeInfo node;
     std::optional<Endpoint> admin;
     std::optional<CopyReport> report{};
   };
 
-  std::vector<Witness> forwarders_in(const etcd::Outcome& stored) const;
-  void ask(std::vector<Witness>& witnesses, absl::FunctionRef<bool(const CopyReport&)> is_enough);
+  std::vector<Confirmer> forwarders_in(const etcd::Outcome& stored) const;
+  void ask(std::vector<Confirmer>& confirmers, absl::FunctionRef<bool(const CopyReport&)> is_enough);
   CopyReport fetch_copy(const Endpoint& admin);
 
   const Config& config_;

@@ -1,4 +1,4 @@
-#include "lab/spread/witness.h"
+#include "lab/spread/observer.h"
 
 #include "lab/fleet/hosts.h"
 
@@ -20,12 +20,12 @@ std::vector<Sighting> awaited_sightings(const std::vector<Event>& timeline) {
   return awaited;
 }
 
-void Witness::hear(int site, const LastHeard& theirs, Time now) {
+void Observer::hear(int site, const LastHeard& theirs, Time now) {
   alive_.at(site) = now;
   std::ranges::transform(heard_by_.at(site), theirs, heard_by_.at(site).begin(), std::ranges::max);
 }
 
-const std::vector<Time>& Witness::look(Time zero, Time now) {
+const std::vector<Time>& Observer::look(Time zero, Time now) {
   if (zero == kNever || seen_.size() == awaited_.size()) return seen_;
   const Sighting& next = awaited_[seen_.size()];
   if (now < zero + from_ms(next.event.at_ms)) return seen_;
@@ -34,7 +34,7 @@ const std::vector<Time>& Witness::look(Time zero, Time now) {
 }
 
 // A cut begins with its first link, and ends with its last.
-std::optional<Time> Witness::see(const Sighting& sighting, Time now) {
+std::optional<Time> Observer::see(const Sighting& sighting, Time now) {
   if (sighting.event.action == Action::kSiteDown) {
     if (now - alive_.at(sighting.event.site) < kSilence) return std::nullopt;
     is_dark_.at(sighting.event.site) = true;

@@ -1,4 +1,4 @@
-#include "state/table_witness.h"
+#include "state/table_watermark.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -19,19 +19,19 @@ std::optional<uint64_t> reads_so_far() {
   return std::nullopt;
 }
 
-TEST(TableWitness, ARestartReadsNoOtherNodes) {
+TEST(TableWatermark, ARestartReadsNoOtherNodes) {
   if (!reads_so_far()) GTEST_SKIP() << "this kernel does not count reads";
   constexpr size_t kNodes = 50;
   TableOwner owner;
   owner.fabric = "restart-" + std::to_string(getpid());
-  std::vector<TableWitness> others;
+  std::vector<TableWatermark> others;
   for (size_t node = 0; node < kNodes; ++node) {
     owner.name = std::to_string(node);
-    others.push_back(TableWitness::find_or_make(owner, testing::TempDir()).value());
+    others.push_back(TableWatermark::find_or_make(owner, testing::TempDir()).value());
   }
 
   const uint64_t before = reads_so_far().value();
-  EXPECT_TRUE(TableWitness::keep(owner, testing::TempDir()));
+  EXPECT_TRUE(TableWatermark::keep(owner, testing::TempDir()));
   EXPECT_LT(reads_so_far().value() - before, kNodes / 2);
 }
 

@@ -1,4 +1,4 @@
-#include "control/operate/witnesses.h"
+#include "control/operate/confirmers.h"
 
 #include <sodium.h>
 
@@ -45,10 +45,10 @@ bool answers_through_etcd(Operator& operations, EtcdRevision written) {
 
 }  // namespace
 
-std::vector<Witnesses::Witness> Witnesses::forwarders_in(const etcd::Outcome& stored) const {
+std::vector<Confirmers::Confirmer> Confirmers::forwarders_in(const etcd::Outcome& stored) const {
   KeySpace keys(config_);
   keys.set_sites(decode_fabric(stored.find(keys.fabric())).sites);
-  std::vector<Witness> forwarders;
+  std::vector<Confirmer> forwarders;
   for (const etcd::Entry& entry : stored.entries) {
     const KeySpace::Meaning key = keys.meaning_of(entry.key);
     if (key.kind != KeySpace::Kind::kForwarder) continue;
@@ -60,9 +60,10 @@ std::vector<Witnesses::Witness> Witnesses::forwarders_in(const etcd::Outcome& st
 }
 
 // Many nodes may give the same loopback port. It is asked once.
-void Witnesses::ask(std::vector<Witness>& witnesses, absl::FunctionRef<bool(const CopyReport&)> is_enough) {
+void Confirmers::ask(std::vector<Confirmer>& confirmers,
+                     absl::FunctionRef<bool(const CopyReport&)> is_enough) {
   std::vector<AdminClient::Question> questions;
-  for (const Witness& one : witnesses) {
+  for (const Confirmer& one : confirmers) {
     if (one.admin && std::ranges::count(questions, *one.admin, &AdminClient::Question::admin) == 0)
       questions.push_back({*one.admin, std::string(kCopyPath)});
   }
@@ -71,16 +72,16 @@ void Witnesses::ask(std::vector<Witness>& witnesses, absl::FunctionRef<bool(cons
     return report && is_enough(*report);
   });
   for (size_t at = 0; at < questions.size(); ++at) {
-    for (Witness& one : witnesses) {
+    for (Confirmer& one : confirmers) {
       if (one.admin == questions[at].admin) one.report = CopyReport::in(answers[at]);
     }
   }
 }
 
-void Witnesses::confirm(Operator& operations, EtcdRevision written) {
-  std::vector<Witness> asked;
+void Confirmers::confirm(Operator& operations, EtcdRevision written) {
+  std::vector<Confirmer> asked;
   std::array<size_t, kMaxSites> seen{};
-  for (const Witness& one : forwarders_in(
+  for (const Confirmer& one : forwarders_in(
            operations.read(etcd::Txn().read_under(operations.keys().forwarders()).without_quorum()))) {
     if (seen.at(one.node.site)++ < kAskedInASite || one.node.address == config_.node.address)
       asked.push_back(one);
@@ -113,7 +114,7 @@ void Witnesses::confirm(Operator& operations, EtcdRevision written) {
       "cannot reach this etcd, or follow another");
 }
 
-CopyReport Witnesses::fetch_copy(const Endpoint& admin) {
+CopyReport Confirmers::fetch_copy(const Endpoint& admin) {
   std::optional<CopyReport> copy =
       CopyReport::in(admins_.get({{admin, fmt::format("{}?all", kCopyPath), kCopyPatience}}).front());
   if (!copy) {
@@ -124,12 +125,12 @@ CopyReport Witnesses::fetch_copy(const Endpoint& admin) {
   return *std::move(copy);
 }
 
-Witnesses::Newest Witnesses::find_newest_copy() {
+Confirmers::Newest Confirmers::find_newest_copy() {
   if (config_.role != Role::kForwarder || !config_.admin)
     throw InputError(config_.path.string() + ": expected the file of a forwarder that has node.admin");
   for (Endpoint source = reachable_admin(*config_.admin, config_.node.address);;) {
     Newest found{fetch_copy(source)};
-    std::vector<Witness> forwarders = forwarders_in({.entries = found.copy.entries});
+    std::vector<Confirmer> forwarders = forwarders_in({.entries = found.copy.entries});
     ask(forwarders, [](const CopyReport& /*any*/) { return false; });
     EtcdRevision newest = found.copy.revision;
     for (const auto& [name, node, admin, report] : forwarders) {
