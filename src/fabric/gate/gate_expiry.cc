@@ -229,7 +229,7 @@ void GateExpiry::erase(const Key& key, Hold& hold) {
 
 void GateExpiry::let_go(Hold& hold) {
   const Key key = node_.hasher.key(hold.flow);
-  invariant(!hold.open() || hold.ended(to_seconds(node_.now())), "rule 5: an open connection keeps its hold");
+  invariant(hold.flow.is_tcp() || hold.ended(to_seconds(node_.now())), "rule 5: no UDP hold is cut short");
   const bool has_votes = !hold.is_sealed() || is_stirred(hold);
   erase(key, hold);
   if (has_votes) homes_.release(key);
