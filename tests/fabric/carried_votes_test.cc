@@ -4,6 +4,7 @@
 #include <random>
 
 #include "fabric/connection/home.h"
+#include "fabric/node.h"
 #include "fabric/recovery/deposits.h"
 #include "fabric/tables/vote_copier.h"
 #include "lab/sim/ledger_memory.h"

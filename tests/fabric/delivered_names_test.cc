@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fabric/node.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {

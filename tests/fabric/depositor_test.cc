@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/connection/home.h"
+#include "fabric/node.h"
 #include "tests/fabric/wired_fabric.h"
 
 namespace ff {

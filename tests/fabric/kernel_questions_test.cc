@@ -4,6 +4,7 @@
 #include <set>
 
 #include "fabric/cluster/stall.h"
+#include "fabric/node.h"
 #include "tests/fuzz/small_fabric.h"
 
 namespace ff {

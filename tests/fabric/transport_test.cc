@@ -8,6 +8,7 @@
 #include <set>
 
 #include "fabric/dispatcher.h"
+#include "fabric/node.h"
 #include "lab/sim/shortcuts.h"
 #include "tests/fabric/wired_fabric.h"
 
