@@ -28,37 +28,34 @@ Key AddressProofs::attempt_of(const Flow& flow, uint32_t isn) const {
 void AddressProofs::on_deferred(const Flow& flow, Bytes syn, Time received) {
   if (!challenges() || unasked_.size() + asked_.size() >= kMostDeferred || syn.size() > kLargestSyn) return;
   Deferred deferred{flow, {syn.begin(), syn.end()}, received, received + kLongestTrip};
-  deferred.due > node_.now() ? unasked_.push_back(std::move(deferred)) : ask_home(std::move(deferred));
+  deferred.due > node_.now() ? unasked_.push_back(std::move(deferred)) : ask_homes(std::move(deferred));
 }
 
-void AddressProofs::ask_home(Deferred deferred) {
-  const NodeId home = seats_.holder(address_of(deferred.flow).shard, node_.self.site);
-  if (home != node_.self.id) transport_.send(home, msg::IsProven{deferred.flow});
+void AddressProofs::ask_homes(Deferred deferred) {
   const uint32_t isn = parse_packet(deferred.syn, Direction::kToServer).seq;
-  const NodeId isns_home = seats_.holder(attempt_of(deferred.flow, isn).shard, node_.self.site);
-  if (isns_home != node_.self.id) transport_.send(isns_home, msg::Resent{deferred.flow, isn, true});
+  for (const Key& subject : {address_of(deferred.flow), attempt_of(deferred.flow, isn)}) {
+    const NodeId home = seats_.holder(subject.shard, node_.self.site);
+    if (home != node_.self.id) transport_.send(home, msg::Proof{subject.hash, true});
+  }
   deferred.due = node_.now() + kBeat;
   asked_.push_back(std::move(deferred));
 }
 
-void AddressProofs::on_question(Peer& from, const msg::IsProven& question) {
-  if (has(question.flow)) transport_.send(from, msg::Proven{question.flow});
-}
-
-void AddressProofs::on_resent(Peer& from, const msg::Resent& resent) {
-  if (!resent.is_question) {
-    proven_.add(attempt_of(resent.flow, resent.isn), 0, node_.now());
-  } else if (is_resent(resent.flow, resent.isn)) {
-    transport_.send(from, msg::Resent{resent.flow, resent.isn});
+void AddressProofs::on_proof(Peer& from, const msg::Proof& proof) {
+  const Key subject{.hash = proof.subject};
+  if (!proof.is_question) {
+    proven_.add(subject, 0, node_.now());
+  } else if (is_proven(subject)) {
+    transport_.send(from, msg::Proof{proof.subject});
   }
 }
 
 void AddressProofs::on_answer(const Flow& flow, uint32_t isn) {
-  if (!is_resent(flow, isn) && proven_.add(attempt_of(flow, isn), 0, node_.now()))
-    seats_.send(attempt_of(flow, isn).shard, msg::Resent{flow, isn});
-  if (has(flow)) return;
-  on_proven({flow});
-  seats_.send(address_of(flow).shard, msg::Proven{flow});
+  for (const Key& subject : {attempt_of(flow, isn), address_of(flow)}) {
+    if (is_proven(subject)) continue;
+    proven_.add(subject, 0, node_.now());
+    seats_.send(subject.shard, msg::Proof{subject.hash});
+  }
 }
 
 Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
@@ -68,14 +65,14 @@ Time AddressProofs::tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
     return line.empty() ? Time::max() : line.front().due;
   };
   for (size_t done = 0; done < kStepsPerTick && due(unasked_) <= node_.now(); ++done, unasked_.pop_front())
-    ask_home(std::move(unasked_.front()));
+    ask_homes(std::move(unasked_.front()));
   for (size_t done = 0; done < kStepsPerTick && due(asked_) <= node_.now(); ++done) {
     const Deferred next = std::move(asked_.front());
     asked_.pop_front();
     const Key key = node_.hasher.key(next.flow);
     if (node_.now() - next.received >= kChallengeWithin || has_gone_in(key)) continue;
     const Packet syn = parse_packet(next.syn, Direction::kToServer);
-    if (has(key.flow) || is_resent(key.flow, syn.seq)) {
+    if (has(key.flow) || is_proven(attempt_of(key.flow, syn.seq))) {
       open(key, syn, next.received);
     } else {
       // The SYN may be a late copy, and a SYN-ACK would harm an open connection.

@@ -28,15 +28,8 @@ class AddressProofs {
   // Of the SYN whose challenge a RST with this number would answer.
   static uint32_t challenged_isn(const Key& key, uint32_t seq) { return seq + distance(key); }
   void on_answer(const Flow& flow, uint32_t isn);
-  void on_resent(Peer& from, const msg::Resent& resent);
-  bool is_resent(const Flow& flow, uint32_t isn) {
-    return proven_.in_use(node_.now()) && proven_.has(attempt_of(flow, isn), 0, node_.now());
-  }
-  void on_proven(const msg::Proven& proven) { proven_.add(address_of(proven.flow), 0, node_.now()); }
-  void on_question(Peer& from, const msg::IsProven& question);
-  bool has(const Flow& flow) {
-    return proven_.in_use(node_.now()) && proven_.has(address_of(flow), 0, node_.now());
-  }
+  void on_proof(Peer& from, const msg::Proof& proof);
+  bool has(const Flow& flow) { return proven_.in_use(node_.now()) && is_proven(address_of(flow)); }
 
   // A deferred SYN that has been proved meanwhile is handed to `open`, and the others are challenged.
   Time tick(absl::FunctionRef<bool(const Key&)> has_gone_in,
@@ -56,7 +49,8 @@ class AddressProofs {
   static uint32_t distance(const Key& key);
   Key address_of(const Flow& flow) const { return node_.hasher.key({.client = {flow.client.address}}); }
   Key attempt_of(const Flow& flow, uint32_t isn) const;
-  void ask_home(Deferred deferred);
+  bool is_proven(const Key& subject) { return proven_.has(subject, 0, node_.now()); }
+  void ask_homes(Deferred deferred);
 
   const Knowledge& node_;
   Transport& transport_;

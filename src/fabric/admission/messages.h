@@ -19,16 +19,9 @@ struct Owed {  // A SYN's answer is due: see fabric/admission/backstop.h.
   uint16_t within_ms;
   bool settled;  // It has been given after all.
 };
-struct Proven {  // Its client's address has answered a challenge: see fabric/admission/address_proofs.h.
-  Flow flow;
-};
-struct IsProven {  // To that address's local home, which answers only if so.
-  Flow flow;
-};
-struct Resent {  // A SYN with this ISN, from this client's network, has answered a challenge. Or has one?
-  Flow flow;
-  uint32_t isn;
-  bool is_question;
+struct Proof {       // A challenge has been answered: see fabric/admission/address_proofs.h.
+  uint64_t subject;  // The hash of an address, or of an ISN and its network.
+  bool is_question;  // To the subject's local home, which answers only if it has the proof.
 };
 struct GetNetworks {  // From a forwarder that feels a flood to one of each site.
   bool is_new;        // It has started lately.

@@ -7,10 +7,9 @@
 namespace ff::msg {
 
 // It opens no connection.
-using AboutOpenings =
-    mp_list<Admitted, Chosen, Claimed, Confirmed, Deny, GetNetworks, Grant, IsProven, Networks, NoPlace,
-            Offer, Open, Owed, Ping, Place, Placed, Pong, Proposed, Proven, Refused, Rejected, Resent,
-            Resident, Reused, Settle, Settled, Stamp, Vouch, Yielded>;
+using AboutOpenings = mp_list<Admitted, Chosen, Claimed, Confirmed, Deny, GetNetworks, Grant, Networks,
+                              NoPlace, Offer, Open, Owed, Ping, Place, Placed, Pong, Proposed, Proof, Refused,
+                              Rejected, Resident, Reused, Settle, Settled, Stamp, Vouch, Yielded>;
 // It has no seat.
 using AboutVotes = mp_list<Behind, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose, Release,
                            Routed, SoleCopy, Told, Votes>;
