@@ -88,7 +88,7 @@ Entries from before 0.5.0 use these names:
 - [Ending a connection only on a proof](ending-on-proof.md) (0.3.0)
 - [Wrong resets that a deadline forces](forced-resets.md) (0.3.0)
 - [A probe that harms nobody](harmless-probes.md) (0.3.0)
-- [Crashes in quick succession lost a dead host's deposits](heirs.md) (0.4.0)
+- [Crashes in quick succession lost a dead host's deposits](heirs.md) (0.4.0), superseded by [What could be deleted from the core](smaller-core.md)
 - [A host is not forgotten while its UDP clients send](lapsed-hosts.md) (0.5.0), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
 - [Late resets that are left](late-resets-left.md) (0.4.0)
 - [The storm after a site's loss, and slow routers](lighter-storm.md) (0.5.0)
@@ -326,6 +326,7 @@ Entries from before 0.5.0 use these names:
 ### Tests, reviews and the build
 
 - [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)
+- [What could be deleted from the core](smaller-core.md) (0.6.0)
 - [Did the tests get easier?](test-changes.md) (0.2.0)
 - [A known issue could hide a regression, and a broken test could pass for one](bounded-known-issues.md) (0.4.0)
 - [A shorter CI, and two cores](ci-time.md) (0.3.0)
