@@ -20,7 +20,7 @@ That left the host which no steward reaches, and the guards in the reprieves had
 | Leave only the voucher's site out of the steward's majority. | Unsafe. A clean site whose monitors lag in etcd still hears the removed one, and so keeps it in touch. |
 | Ignore a removed forwarder for its first seconds, so that one which leaves in order restarts no wait. | Unsafe. One word at 89 s gives the host 90 s more. Only reports count instead, which few forwarders send. |
 | Count no site that has a silent forwarder. | Not built. Dead forwarders stay registered, so a large fabric would retire nobody until an operator had removed them all, and that word would be trusted as it is now. |
-| Vouch only with a share of the site's forwarders. | Not built. With two in a site, either one death beside an outage of etcd resets everybody, or it stops all retirements. |
+| Vouch only with a share of the site's forwarders. | Not built. With two in a site, either one death beside an outage of etcd resets everybody, or it stops all retirements. A share of the whole fabric's fails once the side with etcd adds forwarders. |
 
 **What is left** has nothing to do with removal. If a partition runs through the sites, each side can have forwarders in a majority of them, and the side without etcd sees just what it would had the rest died (`GAP=1`).
 That is the known issue `two-fabrics`.
