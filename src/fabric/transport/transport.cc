@@ -499,11 +499,13 @@ std::optional<Letter> Transport::open(Bytes datagram) {
   const auto result = sealer_.open(datagram);
   if (const auto* why = std::get_if<Unopened>(&result)) return drop(counter_for(*why));
   const auto& [header, sender, body] = std::get<Opened>(result);
-  const bool is_ours = header.to == self_.id;
-  Peer* from = is_ours ? peers_.learn({header.from, header.site, sender, sender}, false) : nullptr;
-  if (from == nullptr) heed_outdated_sender(std::get<Opened>(result));
-  if (!is_ours) return drop(Counter::kDatagramMisaddressed);
+  if (header.to != self_.id) {
+    heed_outdated_sender(std::get<Opened>(result));
+    return drop(Counter::kDatagramMisaddressed);
+  }
+  Peer* from = peers_.learn({header.from, header.site, sender, sender}, false);
   if (from == nullptr) {
+    heed_outdated_sender(std::get<Opened>(result));
     // A startup forwarder speaks under its predecessor's id until it hears of its own, which others may read
     // first. The players' packets that it passes on are dated, so a replay of them soon counts for nothing.
     Peer* successor = header.sequence >= kFirstStartupSequence && has_only<msg::Passed>(body)
