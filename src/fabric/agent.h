@@ -56,6 +56,7 @@ class Agent {
   void on_vanished_server(const Flow& flow);
   // Its own queues have dropped packets, or have not been empty for long.
   void on_overload();
+  void before_rest();
   void set_cluster_keys(const std::vector<ClusterKey>& keys);
 
   void on_datagrams(std::span<const Bytes> datagrams, Time now);

@@ -103,7 +103,7 @@ void Ingress::steer_group(Group group, Time received) {
   cache_.renew(*cached);
   if (has_mark(packet)) cached->mark = mark_of(packet);
   if (SecondCopies& copies = openings_.second_copies(); copies.in_use())
-    copies.on_tunnelled(packet, cached->route(), received);
+    copies.on_tunnelled(key, packet, cached->route(), received);
   if (cache_.lent().in_use()) cache_.lent().lend(packet.flow, *host, cached->hold, packet.payload.size());
 }
 

@@ -26,7 +26,7 @@ size_t FrameWriter::place_of(const Endpoint& to) {
 }
 
 void FrameWriter::send(size_t place, uint16_t channel, Bytes packet) {
-  std::ranges::copy(packet, add(place, channel, packet.size()));
+  std::copy_n(packet.data(), packet.size(), add(place, channel, packet.size()));  // ranges::copy is a loop.
 }
 
 uint8_t* FrameWriter::add(size_t place, uint16_t channel, size_t packet_bytes) {

@@ -87,6 +87,7 @@ class ForwarderNode final : public PacketLoop::Node, ForwarderPorts {
   }
 
   bool in_large_fabric() const override { return forwarder_.in_large_fabric(); }
+  void before_rest() override { forwarder_.before_rest(); }
   void on_overload() override { forwarder_.on_overload(); }
   void on_backlog() override { forwarder_.on_backlog(); }
   NodeId id() const override { return id_; }

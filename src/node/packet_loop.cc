@@ -136,6 +136,8 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* an
     const Time now = clock_now();
     watch_queues(node, drained, now);
     const std::optional<Time> next = node.tick(now);
+    const bool rests = drained && next > now;
+    if (rests && batch_ > 0us) node.before_rest();
     flush();
     if (!next) return End::kByItself;
     const Time wake_at = std::min({*next, now + kLongestSleep, keep_order(began, drained, now)});
@@ -144,7 +146,7 @@ PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* an
     if (drained) trimmer_.tick(now);
     note_pass(node, began, drained);
 
-    const Rest rest = drained && *next > now ? plan_rest(began) : Rest{};
+    const Rest rest = rests ? plan_rest(began) : Rest{};
     for (const uint32_t source : wait(pollers, rest, wake_at)) {
       if (source == kSignals && take_signals(control)) node.on_stop(clock_now());
       // A successor finds only what is still in the socket.

@@ -57,6 +57,8 @@ class PacketLoop {
     virtual void on_backlog() {}
     // Returns when to be called again, or nothing to end the loop.
     virtual std::optional<Time> tick(Time now) = 0;
+    // After a tick that has left nothing to do.
+    virtual void before_rest() {}
     virtual bool in_large_fabric() const = 0;
   };
 

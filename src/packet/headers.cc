@@ -29,8 +29,6 @@ IpLayer skip_extension(Bytes bytes, IpLayer ip) {
 
 }  // namespace
 
-constinit const Packet kBlankPacket;
-
 IpLayer skip_extensions(Bytes bytes, IpLayer ip) {
   for (int skipped = 0; ip.valid && !ip.is_fragment() && is_extension(ip.protocol); ++skipped) {
     if (skipped == kMaxExtensionHeaders) return {.fault = PacketKind::kUnsupported};

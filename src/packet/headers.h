@@ -30,10 +30,6 @@ constexpr uint16_t kFragmentOffset = 0x1fff;
 
 constexpr size_t ip_bytes(bool v4) { return v4 ? kIpv4Bytes : kIpv6Bytes; }
 
-// A packet to start from. GCC clears a fresh one with `rep stos`, which takes as long as the whole parse; one
-// that it cannot see into, it copies with six moves.
-extern const Packet kBlankPacket;
-
 // Where things are in a packet.
 struct IpLayer {
   bool valid = false;

@@ -46,7 +46,12 @@ PacketKind read_quote(bool v4, Ends ends, Packet& packet) {
 }
 
 [[gnu::flatten]] Packet parse_packet(Bytes bytes, Direction direction) {
-  Packet packet = headers::kBlankPacket;
+  // GCC clears a fresh packet with `rep stos`, which takes a third of the parse. One that it cannot see into,
+  // it copies with six moves.
+  static constexpr Packet kBlank;
+  const Packet* blank = &kBlank;
+  asm("" : "+r"(blank));
+  Packet packet = *blank;
   const Ends ends = ends_of(packet.flow, direction);
   if (!bytes.empty() && bytes[0] == kPlainIpv4) {
     packet.kind = read_packet(bytes, headers::read_ipv4(bytes), ends, packet);

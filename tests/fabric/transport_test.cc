@@ -27,7 +27,7 @@ class Network : Ports {
     Owned packet;
   };
 
-  Network(uint32_t forwarders, uint32_t hosts) {
+  Network(uint32_t forwarders, uint32_t hosts, Duration batch = {}) : batch_(batch) {
     Membership membership{.revision = Revision{1000}};
     for (uint32_t site = 0; site < fuzzing::kSites; ++site) {
       std::vector<ForwarderRecord> forwarder_records;
@@ -49,7 +49,7 @@ class Network : Ports {
   }
   void run_for(Duration span) {
     for (const Time end = now_ + span; now_ < end;) {
-      now_ += 1ms;
+      now_ += pass;
       for (auto& [id, node] : nodes) node->clocks.advance(now_);
       for (const Owned& datagram : std::exchange(in_flight_, {})) {
         const Bytes bytes = datagram;
@@ -92,6 +92,7 @@ class Network : Ports {
   std::set<std::pair<uint32_t, uint32_t>> broken;
   std::set<std::pair<uint32_t, uint32_t>> narrow;
   uint32_t paused = 0;
+  Duration pass = 1ms;
   std::vector<Arrival> arrivals;
   std::vector<Owned> sent;
 
@@ -114,6 +115,7 @@ class Network : Ports {
     const NodeInfo info{NodeId{id}, static_cast<SiteId>(id / 100), address, address};
     Settings settings = fuzzing::small_settings();
     settings.forgone = lab::sim::forgone_by_environment();
+    settings.batch = batch_;
     settings.siblings_for_grid = 12;  // So that a site of 25 will do.
     nodes[id] = std::make_unique<Node>(settings, info, 0, static_cast<Ports&>(*this), now_);
     return info;
@@ -128,10 +130,21 @@ class Network : Ports {
   }
   void send_to_player(const IpAddress& /*player*/, Bytes /*packet*/) override {}
 
+  Duration batch_;
   Time now_ = fuzzing::kStart;
   uint32_t reader_ = 0;
   std::vector<Owned> in_flight_;
 };
+
+TEST(Batches, KeepTheirDistanceButWaitOutNoRest) {
+  Network network(1, 1, 3ms);
+  network.run_for(1ms);
+  network.send(1, 151, udp_packet(flow_from(1, Protocol::kUdp)));
+  network.run_for(1ms);
+  EXPECT_THAT(network.sent, IsEmpty());
+  network.nodes.at(1)->transport.flush_before_rest();
+  EXPECT_EQ(network.sent.size(), 1U);
+}
 
 TEST(BrokenPath, IsGoneRoundShownAndLeftAgainOnceItWorks) {
   for (const auto& [from, to] : {std::pair(1U, 151U), {151U, 1U}, {1U, 101U}, {1U, 51U}, {51U, 1U}}) {
@@ -390,9 +403,12 @@ TEST(Lanes, ABusyPeerIsTalkedToDirectly) {
   EXPECT_EQ(node.lanes.relay_to(*node.peers.find(NodeId{170})), nullptr);
 }
 
-// In each millisecond, each forwarder of the first site sends a numbered packet to so many of its siblings.
+// In each pass, each forwarder of the first site sends a numbered packet to so many of its siblings. They
+// have just been short of time.
 class Crowd : public Network {
  public:
+  static constexpr Duration kFullPass = 5ms;
+
   Crowd(uint32_t forwarders, uint32_t siblings)
       : Network(forwarders, 2), count_(forwarders), siblings_(siblings) {
     msg::View view{};
@@ -401,13 +417,15 @@ class Crowd : public Network {
       view.round_trips_us.push_back(2000);
     }
     for (auto& [id, node] : nodes) node->peers.apply(view);
+    pass = kFullPass;
     talk_for(250ms);
+    pass = 1ms;
     run_for(5ms);
     forget();
   }
 
   void talk_for(Duration span, uint32_t silent = 0) {
-    for (Duration past{}; past < span; past += 1ms, ++turn_) {
+    for (Duration past{}; past < span; past += pass, ++turn_) {
       Owned packet(sizeof(turn_));
       store_be(packet.data(), turn_);
       for (uint32_t from = 1; from <= count_; ++from) {
@@ -419,9 +437,9 @@ class Crowd : public Network {
         }
       }
       const size_t before = arrivals.size();
-      run_for(1ms);
+      run_for(pass);
       for (const Arrival& one : std::span(arrivals).subspan(before))
-        longest = std::max<Duration>(longest, (turn_ - load_be<uint32_t>(one.packet.data())) * 1ms);
+        longest = std::max<Duration>(longest, (turn_ - load_be<uint32_t>(one.packet.data())) * pass);
     }
   }
   void forget() {
@@ -468,6 +486,21 @@ TEST(Grid, CostsASmallSiteOrAThinLoadNoHop) {
   }
 }
 
+TEST(Grid, CostsNoHopOnceForwardersHaveTimeToRest) {
+  Crowd crowd(25, 24);
+  crowd.talk_for(kOutageAllowed + kBeat);
+  crowd.run_for(5ms);
+  crowd.forget();
+  crowd.talk_for(50ms);
+  EXPECT_EQ(crowd.longest, 1ms);
+  crowd.pass = Crowd::kFullPass;
+  crowd.talk_for(4 * kBeat);  // Until the last direct ping has had its pong.
+  crowd.sent.clear();
+  crowd.talk_for(kBeat);
+  EXPECT_EQ(most_peers(crowd), 4 + 4);
+  crowd.expect_each_once();
+}
+
 TEST(Grid, ARelayThatStopsCostsLittleTimeAndDoublesNothingWhenItGoesOn) {
   constexpr uint32_t kRelay = 13;
   Crowd crowd(25, 24);
@@ -489,6 +522,7 @@ TEST(Grid, APathToARelayThatBreaksLosesNoParcel) {
 
 TEST(Grid, ARelayWhoseOwnPathIsBrokenIsLeftOut) {
   Crowd crowd(25, 24);
+  crowd.pass = Crowd::kFullPass;
   crowd.broken = {{13, 3}};
   crowd.talk_for(300ms, 13);
   crowd.run_for(100ms);

@@ -23,8 +23,8 @@ class SecondCopies {
 
   bool in_use() const { return connections_.size() > 0; }
 
-  void on_tunnelled(const Packet& packet, Route route, Time received) {
-    Connection* connection = packet.end_seq() != packet.seq ? connections_.find(packet.flow) : nullptr;
+  void on_tunnelled(const Key& key, const Packet& packet, Route route, Time received) {
+    Connection* connection = packet.end_seq() != packet.seq ? connections_.find(key) : nullptr;
     if (connection == nullptr || connection->route != route || connection->segments_left == 0) return;
     --connection->segments_left;
     connection->backlog.keep(node_, budget_, packet.bytes, received);

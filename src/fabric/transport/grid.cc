@@ -3,9 +3,14 @@
 #include "fabric/transport/transport.h"
 
 namespace ff {
+namespace {
+
+constexpr Duration kLongestRest = 2500us;  // See io/pacer.h.
+
+}  // namespace
 
 Peer* Grid::relay_to(const Peer& to) const {
-  Peer* relay = in_use_ ? lanes_.corner_toward(to) : nullptr;
+  Peer* relay = clocks_.awake() < used_until_ ? lanes_.corner_toward(to) : nullptr;
   if (relay == nullptr || clocks_.awake() < std::max(relay->place.off_grid_until, to.place.off_grid_until))
     return nullptr;
   return relay->verdict == Health::kAlive && !relay->is_relieved() && paths_.is_direct(*relay) ? relay
@@ -35,13 +40,20 @@ void Grid::on_receipt(Peer& from, const msg::Receipt& receipt) {
   kept_.erase({receipt.flush, from.info.id});
 }
 
+// The hop adds a rest to each message's way. That pays only once passes outlast their rests, since each node
+// on the way then adds as much. The grid shortens them again, so it stays for a while.
+void Grid::review() {
+  const auto flushes = static_cast<int64_t>(flush_ - std::exchange(counted_to_, flush_));
+  const Duration pass = (clocks_.awake() - std::exchange(counted_at_, clocks_.awake())) / flushes;
+  const bool has_many = std::exchange(batches_, 0) >= settings_.siblings_for_grid * flushes;
+  const bool is_full = pass > std::max(settings_.batch, kLongestRest) * 3 / 2;
+  if (has_many && (is_full || settings_.siblings_for_grid == 0) && settings_.takes(Shortcut::kGrid))
+    used_until_ = clocks_.awake() + kOutageAllowed;
+}
+
 Time Grid::tick() {
   ++flush_;
-  if (counts_.due(clocks_.now())) {
-    const uint64_t flushes = flush_ - std::exchange(counted_to_, flush_);
-    in_use_ = std::exchange(batches_, 0) >= settings_.siblings_for_grid * flushes &&
-              settings_.takes(Shortcut::kGrid);
-  }
+  if (clocks_.awake() >= counted_at_ + kBeat) review();
   while (!kept_.empty() && clocks_.awake() >= kept_.begin()->second.due) {
     auto overdue = kept_.extract(kept_.begin());
     if (Peer* relay = peers_.find(overdue.key().second)) leave_out(*relay);

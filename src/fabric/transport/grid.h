@@ -1,6 +1,7 @@
 // A connection's home may be any forwarder of its ingress's site. So each forwarder has a few messages for
-// every sibling, and a datagram costs as much as a hundred messages. A busy forwarder therefore sends its
-// batches as parcels, through the relay that stands in its own row and in the receiver's column.
+// every sibling, and a datagram costs as much as a hundred messages. A forwarder that has no time to rest
+// therefore sends its batches as parcels, through the relay that stands in its own row and in the receiver's
+// column.
 //
 // A parcel is kept until the relay's receipt has come, and is otherwise sent again directly. It has a number,
 // so it is read only once.
@@ -9,7 +10,6 @@
 #include <absl/container/btree_map.h>
 
 #include "fabric/transport/paths.h"
-#include "table/pacing.h"
 
 namespace ff {
 
@@ -44,6 +44,8 @@ class Grid {
     Writer parcels;
   };
 
+  void review();
+
   const Settings& settings_;
   const Clocks& clocks_;
   const Peers& peers_;
@@ -54,8 +56,8 @@ class Grid {
   uint64_t flush_ = 0;
   uint64_t counted_to_ = 0;
   size_t batches_ = 0;  // Since that flush.
-  Periodic counts_{kSuspectAfter};
-  bool in_use_ = false;
+  Time counted_at_{};   // This and the next are on the awake clock.
+  Time used_until_{};
 };
 
 }  // namespace ff

@@ -374,9 +374,12 @@ Peer& Transport::next_hop(const Batch& batch) const {
 
 // A node that is too busy to rest must not lose its batches as well. One that rests may wake a little early.
 Time Transport::flush() {
-  if (clocks_.now() < flush_at_) return flush_at_;
-  flush_at_ = clocks_.now() + settings_.batch * 7 / 8;
-  return flush_until(clocks_.now());
+  const Time allowed_at = flushed_at_ + settings_.batch * 7 / 8;
+  return clocks_.now() < allowed_at ? allowed_at : flush_until(flushed_at_ = clocks_.now());
+}
+
+void Transport::flush_before_rest() {
+  if (flushed_at_ < clocks_.now()) flush_until(flushed_at_ = clocks_.now());
 }
 
 // What is relayed goes first, and then the parcels, since each joins other batches. Those may be new, and so

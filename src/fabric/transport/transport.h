@@ -86,8 +86,10 @@ class Transport {
     if (Batch& batch = batch_for(to, Channel::kLiveness, 0); !batch.empty()) relay_through(hop, batch);
   }
 
-  // Sends what is due, and returns when the rest will be.
+  // Sends what is due, at most once in `batch`, and returns when the rest will be.
   Time flush();
+  // What that has kept back would otherwise wait out the whole rest.
+  void flush_before_rest();
   void flush_urgent();
   void flush_all() { flush_until(Time::max()); }
 
@@ -222,8 +224,8 @@ class Transport {
   size_t room_;  // For a batch that may yet be put in an envelope.
   size_t reports_sent_round_ = 0;
   TokenBucket spare_pings_{20, 20};
-  Time flush_at_{};
   Time voucher_heard_at_{};
+  Time flushed_at_{};
   std::function<uint64_t*(NodeId, Channel)> find_mark_;
   std::vector<std::unique_ptr<Batch>> open_;
   std::vector<std::unique_ptr<Batch>> spare_;
