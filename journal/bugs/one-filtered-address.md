@@ -19,6 +19,6 @@ It is only a preference, so two addresses that share a bit cost balance or nearn
 
 **Cost.** A fabric that has had over 36 services needs those bits, and keeps the refusals. A page of changes holds 20 exceptions, where it held 24.
 
-**Failed.** A field of its own broke the upgrade from 0.5.0, which reads the same messages.
+**Failed.** A field of its own broke the upgrade from 0.5.0, which reads the same messages. With a new version of the datagrams the bits have got that field after all, so the number of services no longer matters. It costs a byte in each heartbeat and exception, and a page holds 16.
 
 **Test.** `test_the_players_of_a_filtered_address_go_to_another_host`, which was an expected failure.

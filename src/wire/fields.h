@@ -55,13 +55,13 @@ struct Numbers {  // Of a TCP packet with an ACK. They tell the tuple's connecti
   uint32_t ack;
 };
 
-// The highest bits of a host's `closed` stand for the anycast addresses whose replies it cannot get out,
-// unless the services need them. Several addresses may share a bit, so this only steers.
-inline uint64_t bit_of(const IpAddress& anycast, size_t services) {
-  constexpr uint32_t kFirst = 36;
+// In a host's `filtered`, which has the anycast addresses whose replies it cannot get out. Several addresses
+// may share a bit, so this only steers.
+inline uint32_t bit_of(const IpAddress& anycast) {
+  constexpr uint32_t kBits = 28;  // They take four bytes at most.
   uint32_t rest = 0;
-  for (const uint8_t byte : anycast.bytes) rest = (rest * 257 + byte) % (64 - kFirst);
-  return services <= kFirst ? uint64_t{1} << (kFirst + rest) : 0;
+  for (const uint8_t byte : anycast.bytes) rest = (rest * 257 + byte) % kBits;
+  return 1U << rest;
 }
 
 enum class Refusal : uint8_t {

@@ -17,6 +17,7 @@ struct Outgoing {
   uint32_t to = 0;  // A forwarder, or 0 for a player.
   bool is_from_anycast = false;
   uint16_t port = 0;
+  IpAddress source;
 };
 
 class ReplyTestTest : public testing::Test {
@@ -26,7 +27,7 @@ class ReplyTestTest : public testing::Test {
       const Packet packet = parse_packet(bytes, Direction::kToClient);
       const uint32_t to = ReplyProbe::read(packet.payload) ? packet.flow.client.port : 0;
       const Outgoing way{from, to, is_service_address(fabric_.settings.services, packet.flow.service.address),
-                         packet.flow.service.port};
+                         packet.flow.service.port, packet.flow.service.address};
       if (drops_(way)) return;
       if (to == 0) return void(fabric_.to_players.emplace_back(bytes.begin(), bytes.end()));
       ++probes_;
@@ -214,6 +215,23 @@ TEST_F(ReplyTestTest, APlayerWhoComesAsACheckBeginsIsRefusedInTime) {
   const Flow flow = open(1000, Protocol::kUdp);
   fabric_.run_for(deadline - fabric_.now);
   EXPECT_TRUE(was_ended(flow));
+}
+
+TEST_F(ReplyTestTest, AFilteredAddressesPlayersGoToOtherHostsAmongTheMostServices) {
+  std::vector<Service>& services = fabric_.settings.services;
+  services.front().addresses.push_back(IpAddress::v4(0xc6336463));
+  while (services.size() < kMaxServices) services.push_back({.name = std::to_string(services.size())});
+  for (uint32_t site = 1; site <= 3; ++site) {
+    fabric_.hand_over(site);
+    fabric_.crash_agent(3 + site);
+  }
+  const IpAddress filtered = flow_from(1, Protocol::kUdp).service.address;
+  drops_ = [&](const Outgoing& way) { return way.from == kTested && way.source == filtered; };
+  ASSERT_TRUE(faults_within(5s));
+  fabric_.run_for(1s);
+  ASSERT_EQ(fabric_.forwarder(1).status().hosts_accepting, 3U);
+  for (uint16_t port = 1000; port < 1030; ++port) from_client(udp_packet(flow_from(port, Protocol::kUdp)));
+  EXPECT_EQ(fabric_.holds(4) + fabric_.holds(5), 30U);
 }
 
 TEST_F(ReplyTestTest, AnotherServicesFilterLeavesThisOneOpen) {

@@ -3,7 +3,7 @@
 namespace ff {
 namespace {
 
-constexpr size_t kChangesInAPage = 20;  // They fit the smallest datagram.
+constexpr size_t kChangesInAPage = 16;  // They fit the smallest datagram.
 constexpr size_t kPagesInABurst = 512;
 constexpr size_t kSpareChanges = 4096;  // Of nodes that are listed no more.
 

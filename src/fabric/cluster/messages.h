@@ -75,7 +75,8 @@ struct Beat {
   EtcdRevision services;  // The version that the sender is ready for.
   bool lacks_copies;      // A home whose panel has an empty seat is not whole yet.
   Strain strain;
-  bool flooded;  // A forwarder defers first packets, or many go unconfirmed.
+  bool flooded;       // A forwarder defers first packets, or many go unconfirmed.
+  uint32_t filtered;  // See bit_of().
 };
 struct Plea {  // It follows each Beat of a host that is out of touch: see fabric/cluster/reprieve.h.
   uint64_t sent;
@@ -100,6 +101,7 @@ struct Exception {  // A node that is not simply alive and open.
   bool retired;   // It stays dead, though later lists may leave it out.
   bool echoes;    // Its kernel answers a monitor, which may never have heard its agent.
   bool relieved;  // It is starved, and others should do its work.
+  uint32_t filtered;
 
   bool operator==(const Exception&) const = default;
 };

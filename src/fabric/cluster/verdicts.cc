@@ -191,6 +191,7 @@ class Tally {
       if (said.contact < best.contact) best = said;
       if (said.contact != best.contact) continue;
       best.closed |= said.closed;
+      best.filtered |= said.filtered;
       best.deaf |= said.deaf;
       best.echoes |= said.echoes;
       best.relieved |= said.relieved;

@@ -173,14 +173,15 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
     const bool relieved = relieves(id, watched, forwarders, hosts);
     const bool echoes = !lives && contact != Contact::kDead &&
                         watched.stall.goes_on(watched.listened.silent_since(), node_.clocks);
-    if (!lives || deaf || relieved || beat.closed != 0 || !is_local || registered_at(id) > report.covers)
-      report.exceptions.push_back(
-          lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless, false, false, relieved}
-                : msg::Exception{.node = id,
-                                 .contact = contact,
-                                 .deaf = deaf,
-                                 .echoes = echoes,
-                                 .relieved = relieved && !beat.host});
+    if (!lives || deaf || relieved || (beat.closed | beat.filtered) != 0 || !is_local ||
+        registered_at(id) > report.covers)
+      report.exceptions.push_back(lives ? msg::Exception{id, contact, beat.closed, deaf, beat.weightless,
+                                                         false, false, relieved, beat.filtered}
+                                        : msg::Exception{.node = id,
+                                                         .contact = contact,
+                                                         .deaf = deaf,
+                                                         .echoes = echoes,
+                                                         .relieved = relieved && !beat.host});
     if (contact != Contact::kDead) add_to(report.services, {beat.services, beat.services});
     if (lives && !beat.host) {
       report.known = std::min(report.known, beat.known);

@@ -90,6 +90,7 @@ void PeerHealth::apply_exceptions() {
                      (peer->departed || exception.retired);
     peer->contact = peer->departed ? Contact::kDead : exception.contact;
     peer->closed = exception.closed;
+    peer->filtered = exception.filtered;
     peer->deaf = exception.deaf;
     peer->weightless = exception.weightless;
     peer->echoes = exception.echoes;
@@ -203,8 +204,7 @@ bool PeerHealth::accepts(NodeId host, ServiceId service) const {
 
 bool PeerHealth::may_be_filtered(NodeId host, const IpAddress& anycast) const {
   const Peer* peer = addresses_.find(host);
-  return peer != nullptr && peer->excepted &&
-         (peer->closed & msg::bit_of(anycast, settings_.services.size())) != 0;
+  return peer != nullptr && peer->excepted && (peer->filtered & msg::bit_of(anycast)) != 0;
 }
 
 bool PeerHealth::may_be_retired(NodeId host) const {

@@ -43,8 +43,9 @@ struct Peer {
   bool replaced = false;    // A forwarder that is still seated, but whose number another process has taken.
   bool is_host = false;     // As the membership says.
   bool departed = false;    // A host that is retired, though our membership does not say so yet.
-  bool excepted = false;    // The view lists it, with the next five.
+  bool excepted = false;    // The view lists it, with the next seven.
   Contact contact = Contact::kDirect;
+  uint32_t filtered = 0;
   uint64_t closed = 0;
   bool deaf = false;
   bool weightless = false;

@@ -261,7 +261,7 @@ void ReplyTest::review_addresses() {
       watched.insert(test.source.address);
     if (is_shut(test)) {
       shut.push_back(test.source.address);
-      filtered_ |= msg::bit_of(test.source.address, node_.settings.services.size());
+      filtered_ |= msg::bit_of(test.source.address);
     } else {
       closed_ &= ~(uint64_t{1} << test.service);
     }

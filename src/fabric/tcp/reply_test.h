@@ -33,7 +33,7 @@ class ReplyTest {
   bool refuses(const Flow& flow) const;
   // A bit for each service that has no tested address left.
   uint64_t closed() const { return closed_; }
-  uint64_t filtered() const { return filtered_; }
+  uint32_t filtered() const { return filtered_; }
   // Its address is tested soon, so that it can be refused in time.
   void on_newcomer(const Flow& flow) { newcomer_ = flow; }
   // Takes the hold from the kernel, if the agent must see its packets.
@@ -122,7 +122,7 @@ class ReplyTest {
   std::string fault_;
   uint64_t unheard_ = 0;  // A bit for each service whose tested addresses have all failed.
   uint64_t closed_ = 0;
-  uint64_t filtered_ = 0;
+  uint32_t filtered_ = 0;
   std::optional<Flow> newcomer_;
 };
 
