@@ -141,7 +141,8 @@ void Host::dismiss() {
 Time Host::tick() {
   tend_lease();
   const Time again = agent_->tick(local_now());
-  echoed_ = agent_->has_gone_deaf() || is_in_a_drill() ? NodeId::kNone : node_.id;
+  echoed_ = is_in_a_drill() ? NodeId::kNone : node_.id;
+  muted_until_ = agent_->has_gone_deaf() ? local_now() + Agent::kMutedFor : Time{};
   if (agent_->finished()) {
     world_.timeline.trace("{} is finished", name());
     if (node_.id != dismissed_) world_.safety.check_fencing(index_, name());

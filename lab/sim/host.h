@@ -27,7 +27,9 @@ class Host final : public Process, private AgentPorts {
   void roll_table_back() { is_rolled_back_ = true; }
 
   // An agent has left its programs in the kernel since the machine booted, and that kernel runs.
-  bool kernel_answers() const { return echoed_ != NodeId::kNone && !frozen() && !unplugged(); }
+  bool kernel_answers() const {
+    return echoed_ != NodeId::kNone && local_now() >= muted_until_ && !frozen() && !unplugged();
+  }
   // How many sites its agent has read of in etcd. Until it has read any, it listens to all.
   size_t sites_read() const { return sites_read_; }
   // Null while no process runs.
@@ -79,6 +81,7 @@ class Host final : public Process, private AgentPorts {
   size_t sites_read_ = kMaxSites;
   NodeId dismissed_ = NodeId::kNone;
   NodeId echoed_ = NodeId::kNone;
+  Time muted_until_{};
   Time lease_after_{};
   std::unique_ptr<Agent> agent_;
   std::vector<GameServer*> servers_;

@@ -95,6 +95,8 @@ class Agent {
   bool finished() const;
   // It has heard other nodes, and hears none now though it runs.
   bool has_gone_deaf() const;
+  // Such an agent mutes its kernel's answers. That lapses before the verdict if it then stalls or ends.
+  static constexpr Duration kMutedFor = 6 * kBeat;
   // Empty unless the network drops the replies from some anycast address.
   std::string_view reply_fault() const;
   // For a second nothing has shown that packets get out, though something should have.

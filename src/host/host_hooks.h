@@ -45,6 +45,7 @@ class HostHooks {
   bool has_dropped(const Flow& flow) const { return unreached_.has_dropped(flow); }
   bool take_no_socket(const Flow& flow) const { return unreached_.take_no_socket(flow); }
   void answer_for(NodeId host) const { programs_.map<uint32_t, NodeId>("echoed_map").put(0, host); }
+  void mute_until(uint64_t ns) const { programs_.map<uint32_t, uint64_t>("muted_map").put(0, ns); }
   LostResets& lost_resets() { return lost_resets_; }
   HostServers& servers() { return servers_; }
 

@@ -8,6 +8,8 @@
 
 // The only host to answer for. A new map has kNone and answers for any, since its agent has yet to start.
 BPF_MAP(echoed, uint32_t, ff::NodeId, BPF_MAP_TYPE_ARRAY, 1);
+// It answers for none until then, in nanoseconds since the boot.
+BPF_MAP(muted, uint32_t, uint64_t, BPF_MAP_TYPE_ARRAY, 1);
 
 namespace ff::bpf {
 
@@ -23,10 +25,13 @@ namespace ff::bpf {
     return TC_ACT_UNSPEC;
   const KernelEcho echo = KernelEcho::read(datagram.data());
   const NodeId* host = echoed.find(0);
-  if (!echo.is_question || host == nullptr || (*host != NodeId::kNone && *host != echo.host))
+  const uint64_t* muted_until = muted.find(0);
+  const auto now_ns = call<BPF_FUNC_ktime_get_boot_ns, uint64_t>();
+  if (!echo.is_question || host == nullptr || (*host != NodeId::kNone && *host != echo.host) ||
+      muted_until == nullptr || now_ns < *muted_until)
     return TC_ACT_UNSPEC;
 
-  if (slots != nullptr) slots->renew(call<BPF_FUNC_ktime_get_boot_ns, uint64_t>(), kKernelLease / 1ns);
+  if (slots != nullptr) slots->renew(now_ns, kKernelLease / 1ns);
   KernelEcho::make_answer(datagram.data());
   call<BPF_FUNC_skb_store_bytes>(skb, skb->len - sizeof(datagram), datagram.data(), sizeof(datagram),
                                  uint64_t{0});

@@ -83,8 +83,9 @@ class AgentLink : public Link {
   }
   virtual bool take_no_socket(const Flow& /*flow*/) { return false; }
   virtual bool loses_packets_unseen() const { return false; }
-  // From now on, also with no agent, the kernel answers the monitors for this host alone, or for none.
-  virtual void let_kernel_answer_for(std::optional<NodeId> /*host*/) {}
+  // From now on, also with no agent, the kernel answers the monitors for this host alone, but not before
+  // then.
+  virtual void let_kernel_answer_for(NodeId /*host*/, Time /*from*/) {}
   // True once whenever some of the servers' RSTs have not reached the agent.
   virtual bool has_lost_resets(Time /*now*/) { return false; }
 };

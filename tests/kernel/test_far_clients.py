@@ -1,20 +1,23 @@
 """Linux's own TCP, far from its server, loses a write and what follows it as its site is lost."""
 
+import os
+import select
 import socket
 import threading
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from gap import FAMILIES, PLACES, PLAYERS_SITE, Arena, Match, topology
-from harness import ECHO_PORT, Lab, receive_exactly, wait_until
+from gap import FAMILIES, PLACES, PLAYERS_SITE, PORT, Arena, Match, topology
+from harness import ECHO_PORT, Lab, processes_that_mention, readable, receive_exactly, wait_until
+from running_clock import turns
 from stalls import STRICT
 
-SITE_RTT_MS = 260
-ACCESS_RTT_MS = 20
+SITE_RTT_MS = 130
+ACCESS_RTT_MS = 155
 WAY_S = (SITE_RTT_MS + ACCESS_RTT_MS) / 2000
-FAR = topology(280, ACCESS_RTT_MS + SITE_RTT_MS // 2, True, site_rtt_ms=SITE_RTT_MS)
+ABSENCE_ALLOWED_S = 5
+FAR = topology(150, ACCESS_RTT_MS + SITE_RTT_MS // 2, True, site_rtt_ms=SITE_RTT_MS)
 
 
 def counted(lab: Lab, kind: str, name: str, cause: str) -> int:
@@ -40,60 +43,75 @@ def join_all(arena: Arena) -> list[Match]:
     return matches
 
 
-def close(connection: socket.socket) -> None:
-    connection.shutdown(socket.SHUT_WR)
+def lose_site(lab: Lab) -> threading.Thread:
+    """Returns as its forwarder ends. The command itself may outlast the router's gap."""
+    ending = os.pidfd_open(processes_that_mention(lab.info["forwarders"][PLAYERS_SITE]["config"])[0])
+    loss = threading.Thread(target=lab.do, args=["site_down"], kwargs={"site": PLAYERS_SITE})
+    loss.start()
+    assert select.select([ending], [], [], 60)[0]
+    os.close(ending)
+    return loss
 
 
-def write(connection: socket.socket) -> None:
-    connection.sendall(b"second")
-
-
-@pytest.mark.parametrize(("then", "expected"), [(close, b"first"), (write, b"firstsecond")])
-def test_two_lost_segments_arrive_whole(
-    tmp_path: Path, then: Callable[[socket.socket], None], expected: bytes
-) -> None:
-    """A busy machine hides the site's silence, so only a strict run demands the SACK and the second."""
+def test_two_lost_segments_arrive_whole(tmp_path: Path) -> None:
+    """A busy machine may lose no write, or ask too late, so only a strict run demands SACKs and the second."""
     with Lab(tmp_path, topology=FAR) as lab:
         matches = join_all(Arena(lab))
+        closing = matches[::2]
         crowd = threading.Thread(target=keep_busy, args=[lab, [lab.open(socket.AF_INET) for _ in range(900)]])
         crowd.start()
         time.sleep(2.4)
-        lab.do("site_down", site=PLAYERS_SITE)
+        loss = lose_site(lab)
         began = time.monotonic()
         for match in matches:
-            match.client.connection.sendall(b"first")
-            then(match.client.connection)
+            client = match.client.connection
+            client.sendall(b"first")
+            client.shutdown(socket.SHUT_WR) if match in closing else client.sendall(b"second")
         for match in matches:
-            match.server.connection.settimeout(10)
-            assert receive_exactly(match.server.connection, len(expected)) == expected
-            assert then is write or match.server.connection.recv(1) == b""
+            server = match.server.connection
+            server.settimeout(10)
+            assert receive_exactly(server, 5) == b"first"
+            assert server.recv(1) == b"" if match in closing else receive_exactly(server, 6) == b"second"
         added_s = time.monotonic() - began - WAY_S
         crowd.join()
+        loss.join()
         sacks = counted(lab, "forwarders", "early_sacks", "sent")
     print(f"added delay: {added_s:.3f} s, with {sacks} early SACKs")
     assert not STRICT or (sacks >= len(matches) and added_s <= 1)
 
 
-@pytest.mark.skipif(not STRICT, reason="a busy machine shuts no window, and may start an agent too late")
 def test_an_agent_that_dies_leaves_no_window_shut(tmp_path: Path) -> None:
+    """The clients are idle, so no server's answer opens it. Those that serve as canaries keep theirs."""
     with Lab(tmp_path, topology=FAR) as lab:
-        matches = join_all(Arena(lab))
-        lab.do("site_down", site=PLAYERS_SITE)
-        clients = [match.client.connection for match in matches]
+        arena = Arena(lab)
+        clients = [lab.open(family) for family in FAMILIES * 120]
         for client in clients:
-            client.sendall(b"lost")
-        shut: set[socket.socket] = set()
-        ends = time.monotonic() + 2
-        while len(shut) < len(clients) and time.monotonic() < ends:
-            shut |= {client for client in clients if peers_window(client) == 0}
-            time.sleep(0.01)
-        assert len(shut) == len(clients)
-        for site in (1, 2):
-            lab.do("agent_restart", site=site, backend=0, restart_after_ms=0)
-        wait_until(lambda: all(peers_window(client) for client in clients), "open windows")
-        for match in matches:
-            match.client.connection.sendall(b"on")
-            assert receive_exactly(match.server.connection, 6) == b"loston"
+            client.setblocking(False)
+            client.connect_ex((lab.vips[client.family], PORT))
+        servers = [readable(arena.listeners, 10)[0].accept()[0] for _ in clients]
+        hosts = [lab.backend(site, 0) for site in (1, 2)]
+        lab.do("site_down", site=PLAYERS_SITE)
+        for _ in turns(2, 0.01):
+            if not all(map(peers_window, clients)):
+                break
+        left_at = time.monotonic()
+        with lab.frozen(hosts[0]), lab.frozen(hosts[1]):
+            time.sleep(2 * WAY_S)
+            shut = [client for client in clients if peers_window(client) == 0]
+            print(f"{len(shut)} of {len(clients)} windows were shut")
+            assert shut or not STRICT
+            for host in hosts:
+                lab.take_agent_away(host["site"], 0, for_ms=0)
+        for host in hosts:
+            lab.wait_for_agent(host["site"], 0)
+        if not STRICT and time.monotonic() - left_at > ABSENCE_ALLOWED_S:
+            pytest.skip("the agents were away for so long that their clients are owed a reset")
+        wait_until(lambda: all(map(peers_window, clients)), "open windows")
+        for client in clients:
+            client.sendall(b"on")
+        for server in servers:
+            server.settimeout(10)
+            assert receive_exactly(server, 2) == b"on"
 
 
 def peers_window(connection: socket.socket) -> int:

@@ -93,6 +93,19 @@ def test_a_new_nat_rule_leads_no_datagram_to_another_server_meanwhile(lab: Lab) 
         lab.wait_for_agent(1, 0)
 
 
+def test_they_outlast_a_pause_that_begins_as_it_hears_nobody(lab: Lab) -> None:
+    """A crowded machine stops the monitors for a moment, and then the agent."""
+    port = lab.fabric_port(lab.backend(1, 0), "address")
+    with players(lab) as sockets, contextlib.ExitStack() as pause:
+        with firewall(lab, HOST, "input", f"udp dport {port} drop"):
+            time.sleep(0.3)
+            pause.enter_context(lab.frozen(lab.backend(1, 0)))
+        assert not select.select(sockets, [], [], 2)[0]
+        pause.close()
+        for player in sockets:
+            exchange(player)
+
+
 def test_they_are_reset_within_seven_seconds_if_it_stays_away(lab: Lab) -> None:
     with players(lab) as sockets, lab.frozen(lab.backend(1, 0)):
         assert not select.select(sockets, [], [], 4.5)[0]

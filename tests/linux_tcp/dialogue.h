@@ -61,7 +61,7 @@ class Dialogue : public Transcript {
   // As a home sends it, which knows only the ISNs.
   void early_sack(uint32_t from, uint32_t to) {
     cue_ = client.now();
-    Message message{.tuple = tuple_, .flags = tcp::kAck, .seq = kServerIsn + 1, .ack = isn_ + 1};
+    Message message{.tuple = tuple_, .flags = tcp::kAck, .seq = kServerIsn + 1 + 8192, .ack = isn_};
     message.has_sack = true;
     message.sack_end = isn_ + to;
     message.sack_length = static_cast<uint16_t>(to - from);

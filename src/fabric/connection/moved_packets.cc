@@ -51,7 +51,7 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   Peer* host = vote != nullptr ? node_.peers.find(vote->host) : nullptr;
   const bool host_lives = host != nullptr && node_.peers.alive(*host);
   if (host_lives && from.info.site == node_.self.site && moved.received + 2 * kBeat > node_.clocks.ballot())
-    send_early_sack(node_, packet, vote->isns());
+    send_early_sack(node_.ports, node_.counters, packet, vote->isns());
   if (moved.is_copy && !(host_lives && host->info.site == node_.self.site)) return;
   if (!host_lives && pass_to_voter(from, key, moved)) return;
   Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;

@@ -89,12 +89,12 @@ void GateDelivery::pass(const NodeInfo& from, Hold& hold, const Packet& packet, 
   if (ends_handshake) {
     node_.counters.add(Counter::kOpened);
     tcp_.unanswered_syns.on_handshake(hold);
-    tcp_.shut_windows.on_handshake(hold, packet);
+    tcp_.handshakes.on_last_ack(hold, packet, node_.now());
   }
   const bool hides_loss = tcp_.shut_windows.on_client_packet(hold, packet, from);
   if (packet.kind != PacketKind::kIcmpError)
     hold.came_through(from, hides_loss ? hold.client_next : packet.seq);
-  tcp_.early_questions.on_client_packet(from.site);
+  tcp_.ways.on_client_packet(from.site);
   tcp_.brake.on_client_packet(hold);
   if (spares_cookie(hold, packet, ends_handshake) || tcp_.shut_windows.keeps_back(hold, packet))
     return node_.counters.add(Counter::kDelivered);
@@ -181,6 +181,7 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
     return node_.counters.add(Counter::kDropNoRoute);  // The tuple may have another server by now.
   }
   if (packet.has(tcp::kSyn)) mend_syn_ack(bytes, node_.transport.largest_packet(), hold != nullptr);
+  if (hold != nullptr && packet.has(tcp::kSyn)) tcp_.handshakes.on_syn_ack(*hold, packet);
   if (hold != nullptr) tcp_.shut_windows.on_server_packet(*hold, packet, bytes);
   node_.counters.add(Counter::kReplies);
   // Only players' packets go to an exit. A later fragment follows its first.

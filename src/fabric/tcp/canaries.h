@@ -8,6 +8,9 @@ namespace ff {
 
 class Canaries {
  public:
+  // kLikelyShort: most have answered, and busy forwarders may still have the other answers.
+  enum class Gap : uint8_t { kLong, kLikelyShort, kShort };
+
   Canaries(Time ask_at, Time answers_due) : ask_at_(ask_at), answers_due_(answers_due) {}
 
   // Those that were heard last are the least likely to have vanished.
@@ -18,27 +21,27 @@ class Canaries {
   }
 
   Time answers_due() const { return answers_due_; }
-  bool found_gap_short() const { return is_short_; }
+  Gap gap() const { return gap_; }
 
-  Time tick(const Node& node, const TcpEnds& ends) {
-    if (node.now() >= ask_at_) {
+  Time tick(Time now, bool has_quorum, const TcpEnds& ends) {
+    if (now >= ask_at_) {
       ask_at_ = Time::max();
       for (const Canary& canary : canaries_) {
-        if (canary.is_silent() && node.peers.has_quorum())
-          ends.ask_client(*canary.hold, 0, Counter::kProbeCanary);
+        if (canary.is_silent() && has_quorum) ends.ask_client(*canary.hold, 0, Counter::kProbeCanary);
       }
     }
-    if (node.now() >= answers_due_) {
-      answers_due_ = Time::max();
-      const auto asked =
-          std::ranges::count_if(canaries_, [](const Canary& one) { return one.hold != nullptr; });
-      is_short_ = std::ranges::count_if(canaries_, &Canary::is_silent) * kOneMayBeLostIn < asked;
-    }
-    return std::min(ask_at_, answers_due_);
+    if (now < answers_due_) return std::min(ask_at_, answers_due_);
+    const auto asked =
+        std::ranges::count_if(canaries_, [](const Canary& one) { return one.hold != nullptr; });
+    const auto silent = std::ranges::count_if(canaries_, &Canary::is_silent);
+    const bool waits = gap_ == Gap::kLong && 2 * silent < asked;
+    gap_ = silent * kOneMayBeLostIn < asked ? Gap::kShort : (waits ? Gap::kLikelyShort : Gap::kLong);
+    return answers_due_ = gap_ == Gap::kLikelyShort ? now + kStragglersTake : Time::max();
   }
 
  private:
   static constexpr int kOneMayBeLostIn = 24;
+  static constexpr Duration kStragglersTake = 200ms;
 
   struct Canary {
     const Hold* hold = nullptr;
@@ -54,7 +57,7 @@ class Canaries {
   std::array<Canary, 64> canaries_{};
   Time ask_at_;
   Time answers_due_;
-  bool is_short_ = false;
+  Gap gap_ = Gap::kLong;
 };
 
 }  // namespace ff

@@ -47,7 +47,7 @@ class Nudger {
     std::shared_ptr<const Canaries> canaries;
   };
 
-  // Busy, quiet and half-open connections have a queue each.
+  // Busy, quiet and half-open connections have a queue each, and so have those behind a router of seconds.
   struct Queue {
     uint8_t rounds;
     Duration interval;
@@ -72,12 +72,14 @@ class Nudger {
   Nudge take_first(Queue& queue);
   Time watch_half_open();
   Time serve(Queue& queue);
+  bool outlasts_router(const Nudge& nudge, const Hold& hold) const;
+  Time serve_lasting();
   bool send_round(const Nudge& nudge, const Hold& hold, bool busy);
   void ask_for_windows(const Nudge& nudge, const Hold& hold);
   bool may_probe(const Nudge& nudge, const Queue& queue) const;
   void spend(size_t packets);
   bool way_is_back(const Hold& hold) const;
-  void send(const Hold& hold, Direction direction, size_t errors);
+  size_t send(const Hold& hold, Direction direction, size_t errors);
 
   Node& node_;
   AgentPorts& ports_;
@@ -98,9 +100,11 @@ class Nudger {
   Queue busy_;
   Queue quiet_;
   Queue half_open_;
+  Queue lasting_;
   TokenBucket searches_;
   TokenBucket packets_;
   TokenBucket reserve_;
+  TokenBucket lasting_nudges_;
 };
 
 }  // namespace ff

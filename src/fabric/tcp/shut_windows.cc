@@ -1,26 +1,25 @@
 #include "fabric/tcp/shut_windows.h"
 
+#include "fabric/tcp/early_sacks.h"
+
 namespace ff {
 namespace {
 
-constexpr Duration kLongestRoundTrip = kClientRetriesAfter / 2;  // A longer one may be that of a resend.
+// Our reckoning of a timer, and of a gap's beginning, may be out by this much. Timers fire late, too.
+constexpr Duration kTimerError = 120ms;
+constexpr Duration kSlowFabric =
+    100ms;  // In a loss's first second, forwarders may hold a packet for so long.
+constexpr Duration kQuickRouter = 200ms;
+constexpr Duration kRouterSpreads =
+    60ms;  // From the news of its first moved client, until it has moved most.
+// A write that leaves later than this, and so restarts the timer, needs its SACK from too far away.
+constexpr Duration kLatestShut = 450ms;
+constexpr Duration kLongestTimeout = 1150ms;  // With a longer one, even a lone segment's probe is late.
+constexpr Duration kLongestAccess = 50ms;
 constexpr Duration kDelayedAck = 40ms;
-constexpr Duration kLongestShut = 750ms;  // A write may wait for as long.
 constexpr Duration kGuardsTick = kBeat / 5;
 constexpr size_t kStepsAtOnce = 1024;
-
-// A probe puts the resend off by another timeout. A write just after the timer is due puts the probe off by
-// two round trips, and its SACK takes a third.
-bool needs_guard(const Node& node, const ClientTimer& timer, SiteId site) {
-  const auto [smoothed, timeout] = timer.estimate();
-  const Duration way = longest_way(node, timer, site);
-  const Duration resent = timeout + std::max(timeout, 2 * smoothed + 2 * way);
-  return resent + way - Duration{timer.trip} / 2 + 3 * kTimerError / 2 > kOutageAllowed;
-}
-
-bool is_beyond_a_hole(const Hold& hold, const Packet& packet) {
-  return static_cast<int32_t>(packet.seq - hold.client_acked) > 0;
-}
+constexpr size_t kSearchedAtOnce = 2048;
 
 // For the next agent, and so that the kernel passes none of its packets.
 void mark(Hold& hold, ClientTimer timer, bool is_guarded) {
@@ -30,110 +29,110 @@ void mark(Hold& hold, ClientTimer timer, bool is_guarded) {
 
 }  // namespace
 
-ShutWindows::ShutWindows(Node& node, HoldTable& table, const TcpEnds& ends)
-    : node_(node), table_(table), ends_(ends) {}
-
-void ShutWindows::on_admitted(const Hold& hold, const msg::Admit& admit) {
-  const Peer* ingress = node_.peers.find(admit.ingress);
-  if (ingress == nullptr) return;
-  const Duration way = way_from(node_, ingress->info.site);
-  const Duration votes = std::max(time_between(admit.ballot, node_.clocks.ballot()) - way, Duration{});
-  handshake_of(hold) = {.hold = hold.id,
-                        .admitted_ms = ClientTimer::clock_ms(node_.now()),
-                        .votes = ClientTimer::span_of(votes)};
-}
-
-void ShutWindows::follow_syn_ack(const Hold& hold, const Packet& packet) {
-  Handshake& handshake = handshake_of(hold);
-  if (handshake.hold != hold.id) return;
-  handshake.window = scaled_window(packet);
-  if (leaves_out_sack(packet)) handshake.hold = HoldId::kNone;  // It has no probe to stop.
-}
-
-void ShutWindows::on_handshake(Hold& hold, const Packet& last) {
-  if (const Guard* guard = guard_of(hold)) mark(hold, guard->timer, true);
-  Handshake& handshake = handshake_of(hold);
-  if (handshake.hold != hold.id) return;
-  handshake.hold = HoldId::kNone;
-  const uint16_t now_ms = ClientTimer::clock_ms(node_.now());
-  const Duration trip = 1ms * std::max<uint16_t>(now_ms - handshake.admitted_ms, 1);
-  // If the handshake's own last ACK was lost, we have timed something else.
-  const bool is_timed = is_bare_ack(last) && !is_beyond_a_hole(hold, last) && !old_byte_reported_by(last);
-  if (is_timed && trip > kLongestRoundTrip) return;
-  const ClientTimer timer{
-      .trip = is_timed ? ClientTimer::span_of(trip) : timer_of_links(node_, hold.via_site()).trip,
-      .votes = handshake.votes,
-      .round_began_ms = now_ms,
-      .window = handshake.window};
-  hold.set_timer(timer);
-}
-
-// If the gap has taken the handshake's last ACK, the client is open all the same.
-void ShutWindows::on_gap(Hold& hold, Time began) {
-  if (!hold.connecting()) return guard(hold, hold.timer(), began);
-  Handshake& handshake = handshake_of(hold);
-  if (handshake.hold != hold.id) return;
-  handshake.hold = HoldId::kNone;
-  ClientTimer timer = timer_of_links(node_, hold.via_site());
-  timer.votes = handshake.votes;
-  timer.window = handshake.window;
-  guard(hold, timer, began);
-}
+// The news of it may have waited for a monitor's beat.
+void ShutWindows::on_gap(Hold& hold, Time began) { guard(hold, began - kBeat, for_gaps_); }
 
 // A quick router moves a client before its site is suspected, and the search for the gap's clients then
 // misses it.
 void ShutWindows::on_move(Hold& hold, const Packet& packet) {
-  back_at_[hold.via_site()] = node_.now();
+  parts_.ways.on_client_back(hold.via_site());
   if (!hold.awaited && packet.kind == PacketKind::kTcp && is_beyond_a_hole(hold, packet))
-    guard(hold, hold.timer(), node_.now() - way_from(node_, hold.via_site()) - kSuspectAfter);
+    on_gap(hold, now() - parts_.ways.from(hold.via_site()) - kSuspectAfter);
 }
 
-// The window is shut as late as can be, since a timeout that finds it shut resends only one segment.
-void ShutWindows::guard(Hold& hold, const ClientTimer& timer, Time began) {
-  if (timer.window == 0 || timer.is_guarded || hold.server_window_shut ||
-      !node_.settings.takes(Shortcut::kShutWindows))
+Time ShutWindows::search_silent_sites() {
+  Time due = Time::max();
+  const std::span<Hold> holds = parts_.table.records();
+  if (const SiteSet silent = parts_.ways.take_silent(due); !silent.empty() && !parts_.clocks.starved()) {
+    silent_ = unsearched_ > 0 ? silent_ | silent : silent;
+    unsearched_ = holds.size();
+  }
+  for (const size_t last = unsearched_ - std::min(unsearched_, kSearchedAtOnce); unsearched_ > last;) {
+    Hold& hold = holds[--unsearched_];
+    if (hold.id != HoldId::kNone && hold.flow.is_tcp() && silent_.has(hold.via_site()))
+      guard(hold, parts_.ways.gap_began(hold.via_site()), for_silences_);
+  }
+  return unsearched_ > 0 ? now() : due;
+}
+
+void ShutWindows::guard(Hold& hold, Time began, TokenBucket& allowance) {
+  parts_.lent.refresh(hold);
+  Guard guard{
+      .hold = &hold, .timer = parts_.handshakes.timer_of(hold), .site = hold.via_site(), .began = began};
+  if (guard.window == 0 || guard.timer.is_guarded || hold.server_window_shut || guards_.contains(hold.id))
     return;
-  if (timer.is_busy(node_.now())) return;  // It has lost many segments, and its next writes will show that.
-  const Duration timeout = timer.estimate().timeout;
-  // A longer one is late itself. Or the client delayed its handshake's last ACK, and has a far shorter one.
-  if (timeout > kOutageAllowed || !needs_guard(node_, timer, hold.via_site()) ||
-      !new_guards_.take(node_.now()))
-    return;
-  mark(hold, timer, true);
-  began -= kBeat;  // The news of it may have waited for a monitor's beat.
-  const Time due = began + timeout - kTimerError - longest_way(node_, timer, hold.via_site());
-  guards_.try_emplace(
-      hold.id, Guard{.hold = &hold, .timer = timer, .site = hold.via_site(), .began = began, .due = due});
+  // A client that seems so far from its site may have delayed its handshake's last ACK, and have a far
+  // shorter timeout.
+  const bool is_credible = parts_.ways.access(guard.timer, guard.site) <= kLongestAccess;
+  if (guard.timer.estimate().timeout > (is_credible ? kLongestTimeout : kOutageAllowed)) return;
+  const bool asks = needs_question(guard);
+  const bool guards = needs_guard(guard);
+  if (!(asks || guards) || !allowance.take(now())) return;
+  if (asks) ask_what_is_missing(parts_.ends, hold, guard.timer.is_busy(now()));
+  if (!guards) return;
+  parts_.lent.take_back(hold);
+  mark(hold, hold.timer(), true);
+  guard.due = began + kQuickRouter + kGuardsTick / 2 - parts_.ways.from(guard.site);
+  if (!asks || guard.due <= now() + kGuardsTick) {
+    guard.step = Guard::Step::kCut;
+    guard.due = now();
+  }
+  guards_.try_emplace(hold.id, std::move(guard));
+}
+
+// A probe puts the resend off by another timeout. A write just after the timer is due puts the probe off by
+// two round trips, and its SACK takes a third. A busy client has lost many segments, and its next writes will
+// show that.
+bool ShutWindows::needs_guard(const Guard& guard) const {
+  const auto [smoothed, timeout] = guard.timer.estimate();
+  if (!parts_.settings.takes(Shortcut::kShutWindows) || guard.timer.is_busy(now())) return false;
+  const Duration resent = timeout + std::max(timeout, 2 * smoothed + 2 * longest_way(guard));
+  return resent + detour(guard) + kTimerError / 2 + kSlowFabric + kGuardsTick > kOutageAllowed;
+}
+
+// Unless both segments would be in time behind a shut window. A SACK that follows the loss probe too closely
+// counts for nothing, and spoils the server's own.
+bool ShutWindows::needs_question(const Guard& guard) const {
+  auto [smoothed, timeout] = guard.timer.estimate();
+  const Duration way = longest_way(guard);
+  const Time sack_comes = now() + way + 2 * parts_.ways.access(guard.timer, guard.site);
+  if (sack_comes > guard.began + kQuickRouter / 2 + std::min(2 * smoothed, timeout)) return false;
+  // The ACKs that are on their way to a busy client start its timer again.
+  if (guard.timer.is_busy(now())) timeout += guard.timer.trip;
+  return timeout + 2 * way + detour(guard) + kTimerError / 2 + kSlowFabric > kOutageAllowed &&
+         parts_.settings.takes(Shortcut::kEarlySacks);
 }
 
 // Linux keeps a bare ACK's number within the window, so one that follows the shutting proves nothing.
-bool ShutWindows::follow_ack(const Hold& hold, const Packet& packet) {
+bool ShutWindows::follow_ack(Hold& hold, const Packet& packet) {
   Guard* guard = guard_of(hold);
-  if (guard == nullptr || guard->step != Guard::Step::kWaiting)
-    return guard != nullptr && guard->step == Guard::Step::kShut;
-  is_beyond_a_hole(hold, packet) ? void(back_at_[guard->site] = node_.now()) : stand_down(*guard);
+  if (guard == nullptr) return false;
+  mark(hold, hold.timer().is_known() ? hold.timer() : guard->timer, true);  // It may have opened only now.
+  if (!is_bare_ack(packet) || guard->step >= Guard::Step::kShut)
+    return is_bare_ack(packet) && guard->step == Guard::Step::kShut;
+  is_beyond_a_hole(hold, packet) ? parts_.ways.on_client_back(guard->site) : stand_down(*guard);
   return false;
 }
 
 bool ShutWindows::follow_segment(const Hold& hold, const Packet& packet) {
   Guard* guard = guard_of(hold);
   if (guard == nullptr || guard->step == Guard::Step::kOpened) return false;
-  if (is_beyond_a_hole(hold, packet)) back_at_[guard->site] = node_.now();
+  if (is_beyond_a_hole(hold, packet)) parts_.ways.on_client_back(guard->site);
   // After a timeout, Linux would send the new writes before a second lost segment (RFC 5682). So the ACK
   // leaves with the window still shut.
   if (guard->step == Guard::Step::kShut && guard->kept.empty() && !is_beyond_a_hole(hold, packet)) {
-    guard->due = std::min(guard->due, node_.now() + kDelayedAck);
+    guard->due = std::min(guard->due, now() + kDelayedAck);
     return false;
   }
   // Of two segments, only one can have been the probe.
   const bool is_first = guard->kept.empty() || packet.seq == guard->kept_seq;
-  const Time from = is_first && is_beyond_a_hole(hold, packet) ? sack_counts_from(*guard) : node_.now();
-  if (from <= node_.now()) {
+  const Time from = is_first && is_beyond_a_hole(hold, packet) ? sack_counts_from(*guard) : now();
+  if (from <= now()) {
     stand_down(*guard);  // Either it has lost nothing, or the server's answer tells it what it has.
     return false;
   }
   // A reply that was overtaken may have opened it again.
-  guard->step == Guard::Step::kWaiting ? shut(*guard) : ends_.tell_window(hold, 0);
+  guard->step < Guard::Step::kShut ? shut(*guard) : parts_.ends.tell_window(hold, 0);
   guard->kept.assign(packet.bytes.begin(), packet.bytes.end());
   guard->kept_seq = packet.seq;
   guard->due = from;
@@ -144,19 +143,19 @@ bool ShutWindows::follow_segment(const Hold& hold, const Packet& packet) {
 Time ShutWindows::sack_counts_from(const Guard& guard) const {
   const ClientTimer& timer = guard.timer;
   const auto [smoothed, timeout] = timer.estimate();
-  const Duration way = way_from(node_, guard.hold->via_site()) + access_of(node_, timer, guard.site);
+  const Duration way = parts_.ways.from(guard.hold->via_site()) + parts_.ways.access(timer, guard.site);
   // Linux's is no longer than this, though a busy link or agent may have made ours a little too short.
   const Duration least_trip =
       Duration{timer.trip} + kGuardsTick / 2 +
       std::min<Duration>(timer.votes, timer.samples == 0 ? kOutageAllowed : kDelayedAck);
   const Time first_lost = guard.began - kTimerError + 2 * kGuardsTick;  // A shutting waits for its tick.
-  const Time shut_at = guard.step == Guard::Step::kShut ? guard.shut_at : node_.now();
+  const Time shut_at = guard.step == Guard::Step::kShut ? guard.shut_at : now();
   // A client's first packets come by a forwarder of our own site, which hides how far away it is.
-  const bool is_hidden = guard.hold->via_site() == node_.self.site;
-  const Time shut_by = shut_at + (is_hidden ? longest_way(node_, timer, guard.site) : way);
+  const bool is_hidden = guard.hold->via_site() == parts_.own_site;
+  const Time shut_by = shut_at + (is_hidden ? longest_way(guard) : way);
   if (guard.kept.empty() && first_lost + timeout < shut_by) return shut_at + least_trip;
-  const Time sent = node_.now() - way;
-  if (sent < first_lost + std::min(2 * smoothed, timeout)) return node_.now();
+  const Time sent = now() - way;
+  if (sent < first_lost + std::min(2 * smoothed, timeout)) return now();
   return std::min(sent - way, shut_at) + least_trip;
 }
 
@@ -167,33 +166,44 @@ void ShutWindows::follow_server(const Hold& hold, const Packet& packet, MutableB
   guard->window = tcp_window(packet);
   if (guard->step != Guard::Step::kShut) return;
   set_tcp_window(bytes, 0);
-  if (guard->kept.empty() && guard->due <= node_.now() + kDelayedAck) guard->due = node_.now();
+  if (guard->kept.empty() && guard->due <= now() + kDelayedAck) guard->due = now();
 }
 
 Time ShutWindows::tick() {
-  const Time now = node_.now();
   open_inherited();
-  if (guards_.empty()) return inherited_ > 0 ? now + 1ms : Time::max();
-  if (now < guards_due_) return guards_due_;
-  const bool has_quorum = node_.peers.has_quorum();
+  const Time due = std::min(search_silent_sites(), inherited_ > 0 ? now() + 1ms : Time::max());
+  if (guards_.empty()) return due;
+  if (now() < guards_due_) return std::min(due, guards_due_);
   size_t steps = 0;
   absl::erase_if(guards_, [&](auto& entry) {
     auto& [id, guard] = entry;
-    // While the way is cut, a probe that is stopped only brings on a timeout that is lost too.
-    const bool is_cut = guard.step == Guard::Step::kWaiting && now < guard.began + kOutageAllowed &&
-                        (back_at_[guard.site] < guard.began || !has_quorum);
-    if (now < guard.due || is_cut || steps == kStepsAtOnce) return false;
+    if (now() < guard.due || steps == kStepsAtOnce || waits_for_the_way(guard)) return false;
     ++steps;
-    return guard.hold->id != id || !step(guard);
+    if (guard.hold->id != id) return true;
+    if (step(guard)) return false;
+    mark(*guard.hold, guard.hold->timer(), false);
+    return true;
   });
   if (guards_.empty()) guards_ = {};
-  return guards_due_ = now + (steps == kStepsAtOnce ? 1ms : kGuardsTick);
+  guards_due_ = now() + (steps == kStepsAtOnce ? 1ms : kGuardsTick);
+  return std::min(due, guards_due_);
+}
+
+bool ShutWindows::is_pointless(const Guard& guard) const {
+  return guard.step < Guard::Step::kShut &&
+         (now() >= guard.began + kOutageAllowed || parts_.ways.was_false_alarm(guard.site, guard.began));
+}
+
+// While the way is cut, a probe that is stopped only brings on a timeout that is lost too.
+bool ShutWindows::waits_for_the_way(const Guard& guard) const {
+  return guard.step == Guard::Step::kCut && !is_pointless(guard) &&
+         !(parts_.ways.is_back(guard.site, guard.began) && parts_.peers.has_quorum());
 }
 
 void ShutWindows::open_inherited() {
   constexpr size_t kSweptAtOnce = 8192;
   for (const size_t last = inherited_ - std::min(inherited_, kSweptAtOnce); inherited_ > last;) {
-    Hold& hold = table_.records()[--inherited_];
+    Hold& hold = parts_.table.records()[--inherited_];
     if (hold.id != HoldId::kNone && hold.timer().is_guarded)
       guards_.try_emplace(hold.id, Guard{.hold = &hold, .timer = hold.timer(), .step = Guard::Step::kShut});
   }
@@ -201,30 +211,49 @@ void ShutWindows::open_inherited() {
 
 // False once the guard has said its last word.
 bool ShutWindows::step(Guard& guard) {
-  const Guard::Step was = guard.step;
-  if (was == Guard::Step::kWaiting && node_.now() < guard.began + kOutageAllowed) {
-    shut(guard);
+  const Guard::Step step = guard.step;
+  if (is_pointless(guard)) return false;
+  if (step < Guard::Step::kShut) {
+    step_toward_shutting(guard);
     return true;
   }
-  if (was != Guard::Step::kWaiting && guard.kept.empty() && guard.window != 0)
-    ends_.tell_window(*guard.hold, guard.window);
-  was == Guard::Step::kShut ? open(guard) : mark(*guard.hold, guard.hold->timer(), false);
-  return was == Guard::Step::kShut;
+  if (guard.kept.empty() && guard.window != 0) parts_.ends.tell_window(*guard.hold, guard.window);
+  if (step == Guard::Step::kShut) open(guard);
+  return step == Guard::Step::kShut;
 }
 
+// That is as late as can be, since a timeout that finds the window shut resends only one segment.
+void ShutWindows::step_toward_shutting(Guard& guard) {
+  using Step = Guard::Step;
+  if (guard.step == Step::kCut && now() > guard.began + kQuickRouter + 3 * kGuardsTick) {
+    guard.step = Step::kMoving;
+    guard.due = now() + kRouterSpreads - parts_.ways.from(guard.site);
+  }
+  if (guard.due > now()) return;
+  if ((guard.step == Step::kAsking || guard.step == Step::kMoving) && needs_question(guard))
+    ask_what_is_missing(parts_.ends, *guard.hold, /*is_busy=*/false);
+  guard.step = guard.step == Step::kAsking ? Step::kCut : Step::kBack;
+  if (guard.step == Step::kCut) return;
+  guard.due =
+      guard.began + std::min(guard.timer.estimate().timeout - kTimerError, kLatestShut) - longest_way(guard);
+  if (guard.due <= now()) shut(guard);
+}
+
+// A write may wait for as long as it stays shut.
 void ShutWindows::shut(Guard& guard) {
   guard.step = Guard::Step::kShut;
-  guard.shut_at = node_.now();
-  guard.due = node_.now() + std::min(guard.timer.estimate().timeout + kTimerError, kLongestShut);
-  ends_.tell_window(*guard.hold, 0);
+  guard.shut_at = now();
+  guard.due = now() + std::min(guard.timer.estimate().timeout + kTimerError,
+                               kOutageAllowed - detour(guard) - 3 * kSlowFabric / 2);
+  parts_.ends.tell_window(*guard.hold, 0);
 }
 
 // The server's packets are no longer changed.
 void ShutWindows::open(Guard& guard) {
   guard.step = Guard::Step::kOpened;
-  guard.due = node_.now() + kLongestTrip;
+  guard.due = now() + kLongestTrip;
   const std::vector<uint8_t> kept = std::exchange(guard.kept, {});
-  if (!kept.empty()) ends_.hand_over(*guard.hold, kept);
+  if (!kept.empty()) parts_.ends.hand_over(*guard.hold, kept);
 }
 
 void ShutWindows::stand_down(Guard& guard) {

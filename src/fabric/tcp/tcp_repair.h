@@ -4,7 +4,6 @@
 
 #include "fabric/tcp/brake.h"
 #include "fabric/tcp/deaf_servers.h"
-#include "fabric/tcp/early_sacks.h"
 #include "fabric/tcp/keepalives.h"
 #include "fabric/tcp/lost_resets.h"
 #include "fabric/tcp/receipts.h"
@@ -20,8 +19,10 @@ struct TcpRepair {
         unanswered_syns(node, table),
         deaf_servers(node, table, lent, ends),
         receipts(node.clocks),
-        shut_windows(node, table, ends),
-        early_questions(node, table, lent, ends),
+        ways(node.settings, node.clocks, node.peers),
+        handshakes(node.clocks, node.peers, ways),
+        shut_windows(
+            {node.settings, node.self.site, node.clocks, node.peers, table, lent, ends, ways, handshakes}),
         keepalives(node.clocks, node.rules, node.counters, lent, ends),
         lost_resets(node, table, lent, ends) {}
 
@@ -30,8 +31,9 @@ struct TcpRepair {
   UnansweredSyns unanswered_syns;
   DeafServers deaf_servers;
   Receipts receipts;
+  Ways ways;
+  Handshakes handshakes;
   ShutWindows shut_windows;
-  EarlyQuestions early_questions;
   Keepalives keepalives;
   LostResets lost_resets;
 };

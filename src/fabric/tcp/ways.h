@@ -1,0 +1,82 @@
+// The ways by which clients reach this host, one for each site: how long each is, when it fell silent, and
+// when its clients came back by another. A busy site's silence shows long before the monitors suspect it.
+#pragma once
+
+#include "fabric/peers/peers.h"
+#include "fabric/tables/client_timer.h"
+
+namespace ff {
+
+class Ways {
+ public:
+  Ways(const Settings& settings, const Clocks& clocks, const Peers& peers)
+      : settings_(settings), clocks_(clocks), peers_(peers) {}
+
+  Duration from(SiteId site) const {
+    return site < settings_.sites ? peers_.site(site).round_trip / 2 : Duration{};
+  }
+  // From a client to its site.
+  Duration access(const ClientTimer& timer, SiteId site) const {
+    return std::max(Duration{timer.trip} / 2 - from(site), Duration{});
+  }
+  // It may come back through any site.
+  Duration longest(const ClientTimer& timer, SiteId site) const {
+    return peers_.longest_round_trip() / 2 + access(timer, site);
+  }
+
+  void on_client_packet(SiteId site) {
+    Way& way = ways_[site];
+    const Duration pause = clocks_.now() - way.heard_at;
+    if (way.silent_since == way.heard_at && pause < kSuspectAfter) way.false_alarm = gap_began(site);
+    way.heard_at = clocks_.now();
+    way.longest_pause =
+        std::max(way.longest_pause - std::min(pause, kPauseTooLong) / 64, std::min(pause, kPauseTooLong));
+  }
+  // One of its clients has come by a new way, or has shown that it lost bytes.
+  void on_client_back(SiteId site) { ways_[site].back_at = clocks_.now(); }
+
+  // Each silence is returned once. `due` is brought forward to when the next may show.
+  SiteSet take_silent(Time& due) {
+    SiteSet silent;
+    for (SiteId site = 0; site < settings_.sites; ++site) {
+      Way& way = ways_[site];
+      const Time shows_at = way.heard_at + kLeastSilence + 2 * way.longest_pause;
+      if (way.silent_since == way.heard_at ||
+          std::max(shows_at, clocks_.now()) >= way.heard_at + kLongestSilence)
+        continue;
+      if (clocks_.now() < shows_at) {
+        due = std::min(due, shows_at);
+        continue;
+      }
+      way.silent_since = way.heard_at;
+      way.gap_began = way.heard_at - from(site);
+      silent.set(site, true);
+    }
+    return silent;
+  }
+  // At the site, by its latest silence.
+  Time gap_began(SiteId site) const { return ways_[site].gap_began; }
+  bool was_false_alarm(SiteId site, Time began) const { return ways_[site].false_alarm == began; }
+  bool is_back(SiteId site, Time began) const { return ways_[site].back_at >= began; }
+
+ private:
+  static constexpr Duration kLeastSilence = 20ms;
+  static constexpr Duration kLongestSilence = 110ms;  // The monitors' word follows soon after.
+  static constexpr Duration kPauseTooLong = 60ms;     // For a silence to be told from it in time.
+
+  struct Way {
+    Time heard_at{};
+    Duration longest_pause{};  // Of late.
+    Time silent_since{};
+    Time gap_began{};
+    Time false_alarm = Time::min();  // The beginning of the last gap that turned out to be a hitch.
+    Time back_at{};
+  };
+
+  const Settings& settings_;
+  const Clocks& clocks_;
+  const Peers& peers_;
+  std::array<Way, kMaxSites> ways_{};
+};
+
+}  // namespace ff
