@@ -6,14 +6,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold.h"
 
 namespace ff {
 
 class Brake {
  public:
-  explicit Brake(const Node& node) : node_(node) {}
+  explicit Brake(const Knowledge& node) : node_(node) {}
 
   void on_client_packet(const Hold& hold) {
     if (!cut_off_.empty()) waits_.erase(hold.id);
@@ -34,7 +34,7 @@ class Brake {
 
   bool is_unanswered(const Hold& hold, const Packet& reply);
 
-  const Node& node_;
+  const Knowledge& node_;
   SiteSet cut_off_;
   absl::flat_hash_map<HoldId, Wait> waits_;
 };

@@ -57,7 +57,7 @@ void DeafServers::on_dropped(Hold& hold, Abort abort) {
 }
 
 void DeafServers::reset(Hold& hold, Abort abort) {
-  node_.notifier.reset_unheard(hold.flow, hold.server_next);
+  notifier_.reset_unheard(hold.flow, hold.server_next);
   abort(hold);
 }
 

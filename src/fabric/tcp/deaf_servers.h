@@ -5,7 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/offload/lent_holds.h"
 #include "fabric/tables/hold_table.h"
 #include "fabric/tables/window.h"
@@ -16,8 +16,9 @@ namespace ff {
 class DeafServers {
  public:
   // The kernel must not have a hold during its wait, or the server's answer would pass unseen.
-  DeafServers(Node& node, const HoldTable& table, LentHolds& lent, const TcpEnds& ends)
-      : node_(node), table_(table), lent_(lent), ends_(ends) {
+  DeafServers(const Knowledge& node, Notifier& notifier, const HoldTable& table, LentHolds& lent,
+              const TcpEnds& ends)
+      : node_(node), notifier_(notifier), table_(table), lent_(lent), ends_(ends) {
     lent.withhold_if([this](HoldId id) { return waits_.contains(id); });
   }
 
@@ -72,7 +73,8 @@ class DeafServers {
   void reset(Hold& hold, Abort abort);
   bool goes_on(HoldId id, Wait& wait, Abort abort);
 
-  Node& node_;
+  const Knowledge& node_;
+  Notifier& notifier_;
   const HoldTable& table_;
   const LentHolds& lent_;
   const TcpEnds& ends_;

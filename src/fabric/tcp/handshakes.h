@@ -13,16 +13,15 @@ inline bool is_beyond_a_hole(const Hold& hold, const Packet& packet) {
 
 class Handshakes {
  public:
-  Handshakes(const Clocks& clocks, const Peers& peers, const Ways& ways)
-      : clocks_(clocks), peers_(peers), ways_(ways) {}
+  Handshakes(const Knowledge& node, const Ways& ways) : node_(node), ways_(ways) {}
 
   // For the first SYN of a connection.
   void on_admitted(const Hold& hold, const msg::Admit& admit) {
-    const Peer* ingress = peers_.find(admit.ingress);
+    const Peer* ingress = node_.peers.find(admit.ingress);
     if (ingress == nullptr) return;
-    const Duration votes = time_between(admit.ballot, clocks_.ballot()) - ways_.from(ingress->info.site);
+    const Duration votes = time_between(admit.ballot, node_.clocks.ballot()) - ways_.from(ingress->info.site);
     of(hold) = {.hold = hold.id,
-                .admitted_ms = ClientTimer::clock_ms(clocks_.now()),
+                .admitted_ms = ClientTimer::clock_ms(node_.now()),
                 .votes = ClientTimer::span_of(std::max(votes, Duration{}))};
   }
 
@@ -71,8 +70,7 @@ class Handshakes {
             .window = handshake.window};
   }
 
-  const Clocks& clocks_;
-  const Peers& peers_;
+  const Knowledge& node_;
   const Ways& ways_;
   ZeroedArray<Handshake, size_t{1} << 15> ring_;  // Ids are given in order.
 };

@@ -101,11 +101,7 @@ void LostResets::send_kept_reset(Hold& hold) {
   hold.owes_reset = false;
   const auto kept = kept_resets_.extract(hold.id);
   if (kept.empty() || hold.connecting()) return;
-  std::array<uint8_t, kMaxHeaderBytes> buffer{};
-  node_.counters.add(Counter::kReplies);
-  node_.ports.send_to_player(
-      hold.flow.client.address,
-      build_tcp(buffer, hold.flow, Direction::kToClient, {.seq = kept.mapped().seq, .flags = tcp::kRst}));
+  ends_.send_to_client(hold, {.seq = kept.mapped().seq, .flags = tcp::kRst}, Counter::kReplies);
 }
 
 void LostResets::serialize(Archive& archive) {

@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold_table.h"
 #include "fabric/tcp/tcp_ends.h"
 #include "table/pacing.h"
@@ -15,7 +16,7 @@ namespace ff {
 
 class LostResets {
  public:
-  LostResets(Node& node, HoldTable& table, const LentHolds& lent, const TcpEnds& ends)
+  LostResets(const Knowledge& node, HoldTable& table, const LentHolds& lent, const TcpEnds& ends)
       : node_(node), table_(table), lent_(lent), ends_(ends) {}
 
   // Finds the connections whose servers have closed them unseen.
@@ -57,7 +58,7 @@ class LostResets {
   void keep_reset_if_owed(Hold& hold);
   void send_kept_reset(Hold& hold);
 
-  Node& node_;
+  const Knowledge& node_;
   HoldTable& table_;
   const LentHolds& lent_;
   const TcpEnds& ends_;

@@ -8,7 +8,7 @@
 #include <deque>
 #include <map>
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/offload/lent_holds.h"
 #include "fabric/tables/hold_table.h"
 #include "fabric/tcp/canaries.h"
@@ -19,7 +19,7 @@ namespace ff {
 
 class Nudger {
  public:
-  Nudger(Node& node, AgentPorts& ports, HoldTable& table, const LentHolds& lent, TcpRepair& tcp);
+  Nudger(const Knowledge& node, Counters& counters, HoldTable& table, const LentHolds& lent, TcpRepair& tcp);
 
   // `node.peers` can be believed only with a fresh view.
   Time tick(bool fresh_view);
@@ -81,8 +81,8 @@ class Nudger {
   bool way_is_back(const Hold& hold) const;
   size_t send(const Hold& hold, Direction direction, size_t errors);
 
-  Node& node_;
-  AgentPorts& ports_;
+  const Knowledge& node_;
+  Counters& counters_;
   HoldTable& table_;
   const LentHolds& lent_;
   TcpRepair& tcp_;

@@ -26,9 +26,11 @@ constexpr Duration kSignOfLossLasts = 3s;
 
 }  // namespace
 
-ReplyTest::ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts, LentHolds& lent,
-                     ReplySender& sender)
+ReplyTest::ReplyTest(const Knowledge& node, Transport& transport, Ports& players, Ports& uplink,
+                     const Backends& backends, Receipts& receipts, LentHolds& lent, ReplySender& sender)
     : node_(node),
+      transport_(transport),
+      players_(players),
       uplink_(uplink),
       backends_(backends),
       receipts_(receipts),
@@ -163,7 +165,7 @@ void ReplyTest::send_controls(const Test& test, SiteId own_site, Peer& listener,
 }
 
 Peer* ReplyTest::forwarder_in(SiteId site, size_t turn) const {
-  return node_.transport.paths().any_forwarder(site, *node_.peers.find(node_.self.id), turn);
+  return transport_.paths().any_forwarder(site, *node_.peers.find(node_.self.id), turn);
 }
 
 void ReplyTest::send(Probe probe, const Endpoint& from, const Endpoint& to, Peer* by) {
@@ -172,8 +174,8 @@ void ReplyTest::send(Probe probe, const Endpoint& from, const Endpoint& to, Peer
   const ReplyProbe payload{node_.self.id, first_nonce_ + last_trial_ * kProbes + probe};
   std::array<uint8_t, kMaxHeaderBytes + ReplyProbe::kBytes> buffer{};
   const Bytes packet = build_udp(buffer, flow, Direction::kToClient, payload.write(node_.self.site));
-  by != nullptr ? node_.transport.send(*by, msg::ForPlayer{flow, packet})
-                : (probe == kOwnAddress ? uplink_ : node_.ports).send_to_player(to.address, packet);
+  by != nullptr ? transport_.send(*by, msg::ForPlayer{flow, packet})
+                : (probe == kOwnAddress ? uplink_ : players_).send_to_player(to.address, packet);
 }
 
 void ReplyTest::on_heard(const msg::ProbeHeard& heard) {

@@ -11,18 +11,19 @@
 // leaves one that fails.
 #pragma once
 
-#include "fabric/node.h"
+#include "fabric/knowledge.h"
 #include "fabric/placement/backends.h"
 #include "fabric/replies/reply_sender.h"
 #include "fabric/tcp/receipts.h"
+#include "fabric/transport/transport.h"
 
 namespace ff {
 
 class ReplyTest {
  public:
   // `uplink` sends from the host itself, even if its replies take an exit.
-  ReplyTest(Node& node, Ports& uplink, const Backends& backends, Receipts& receipts, LentHolds& lent,
-            ReplySender& sender);
+  ReplyTest(const Knowledge& node, Transport& transport, Ports& players, Ports& uplink,
+            const Backends& backends, Receipts& receipts, LentHolds& lent, ReplySender& sender);
 
   void on_heard(const msg::ProbeHeard& heard);
   // It sends nothing unless the host's network `is_in_order` otherwise.
@@ -103,7 +104,9 @@ class ReplyTest {
   bool is_shut(const Test& test) const;
   const Test* find_failed(const Flow& flow) const;
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
+  Ports& players_;
   Ports& uplink_;
   const Backends& backends_;
   Receipts& receipts_;

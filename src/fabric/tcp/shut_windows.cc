@@ -35,44 +35,43 @@ void ShutWindows::on_gap(Hold& hold, Time began) { guard(hold, began - kBeat, fo
 // A quick router moves a client before its site is suspected, and the search for the gap's clients then
 // misses it.
 void ShutWindows::on_move(Hold& hold, const Packet& packet) {
-  parts_.ways.on_client_back(hold.via_site());
+  ways_.on_client_back(hold.via_site());
   if (!hold.awaited && packet.kind == PacketKind::kTcp && is_beyond_a_hole(hold, packet))
-    on_gap(hold, now() - parts_.ways.from(hold.via_site()) - kSuspectAfter);
+    on_gap(hold, now() - ways_.from(hold.via_site()) - kSuspectAfter);
 }
 
 Time ShutWindows::search_silent_sites() {
   Time due = Time::max();
-  const std::span<Hold> holds = parts_.table.records();
-  if (const SiteSet silent = parts_.ways.take_silent(due); !silent.empty() && !parts_.clocks.starved()) {
+  const std::span<Hold> holds = table_.records();
+  if (const SiteSet silent = ways_.take_silent(due); !silent.empty() && !node_.clocks.starved()) {
     silent_ = unsearched_ > 0 ? silent_ | silent : silent;
     unsearched_ = holds.size();
   }
   for (const size_t last = unsearched_ - std::min(unsearched_, kSearchedAtOnce); unsearched_ > last;) {
     Hold& hold = holds[--unsearched_];
     if (hold.id != HoldId::kNone && hold.flow.is_tcp() && silent_.has(hold.via_site()))
-      guard(hold, parts_.ways.gap_began(hold.via_site()), for_silences_);
+      guard(hold, ways_.gap_began(hold.via_site()), for_silences_);
   }
   return unsearched_ > 0 ? now() : due;
 }
 
 void ShutWindows::guard(Hold& hold, Time began, TokenBucket& allowance) {
-  parts_.lent.refresh(hold);
-  Guard guard{
-      .hold = &hold, .timer = parts_.handshakes.timer_of(hold), .site = hold.via_site(), .began = began};
+  lent_.refresh(hold);
+  Guard guard{.hold = &hold, .timer = handshakes_.timer_of(hold), .site = hold.via_site(), .began = began};
   if (guard.window == 0 || guard.timer.is_guarded || hold.server_window_shut || guards_.contains(hold.id))
     return;
   // A client that seems so far from its site may have delayed its handshake's last ACK, and have a far
   // shorter timeout.
-  const bool is_credible = parts_.ways.access(guard.timer, guard.site) <= kLongestAccess;
+  const bool is_credible = ways_.access(guard.timer, guard.site) <= kLongestAccess;
   if (guard.timer.estimate().timeout > (is_credible ? kLongestTimeout : kOutageAllowed)) return;
   const bool asks = needs_question(guard);
   const bool guards = needs_guard(guard);
   if (!(asks || guards) || !allowance.take(now())) return;
-  if (asks) ask_what_is_missing(parts_.ends, hold, guard.timer.is_busy(now()));
+  if (asks) ask_what_is_missing(ends_, hold, guard.timer.is_busy(now()));
   if (!guards) return;
-  parts_.lent.take_back(hold);
+  lent_.take_back(hold);
   mark(hold, hold.timer(), true);
-  guard.due = began + kQuickRouter + kGuardsTick / 2 - parts_.ways.from(guard.site);
+  guard.due = began + kQuickRouter + kGuardsTick / 2 - ways_.from(guard.site);
   if (!asks || guard.due <= now() + kGuardsTick) {
     guard.step = Guard::Step::kCut;
     guard.due = now();
@@ -85,7 +84,7 @@ void ShutWindows::guard(Hold& hold, Time began, TokenBucket& allowance) {
 // show that.
 bool ShutWindows::needs_guard(const Guard& guard) const {
   const auto [smoothed, timeout] = guard.timer.estimate();
-  if (!parts_.settings.takes(Shortcut::kShutWindows) || guard.timer.is_busy(now())) return false;
+  if (!node_.settings.takes(Shortcut::kShutWindows) || guard.timer.is_busy(now())) return false;
   const Duration resent = timeout + std::max(timeout, 2 * smoothed + 2 * longest_way(guard));
   return resent + detour(guard) + kTimerError / 2 + kSlowFabric + kGuardsTick > kOutageAllowed;
 }
@@ -95,12 +94,12 @@ bool ShutWindows::needs_guard(const Guard& guard) const {
 bool ShutWindows::needs_question(const Guard& guard) const {
   auto [smoothed, timeout] = guard.timer.estimate();
   const Duration way = longest_way(guard);
-  const Time sack_comes = now() + way + 2 * parts_.ways.access(guard.timer, guard.site);
+  const Time sack_comes = now() + way + 2 * ways_.access(guard.timer, guard.site);
   if (sack_comes > guard.began + kQuickRouter / 2 + std::min(2 * smoothed, timeout)) return false;
   // The ACKs that are on their way to a busy client start its timer again.
   if (guard.timer.is_busy(now())) timeout += guard.timer.trip;
   return timeout + 2 * way + detour(guard) + kTimerError / 2 + kSlowFabric > kOutageAllowed &&
-         parts_.settings.takes(Shortcut::kEarlySacks);
+         node_.settings.takes(Shortcut::kEarlySacks);
 }
 
 // Linux keeps a bare ACK's number within the window, so one that follows the shutting proves nothing.
@@ -110,14 +109,14 @@ bool ShutWindows::follow_ack(Hold& hold, const Packet& packet) {
   mark(hold, hold.timer().is_known() ? hold.timer() : guard->timer, true);  // It may have opened only now.
   if (!is_bare_ack(packet) || guard->step >= Guard::Step::kShut)
     return is_bare_ack(packet) && guard->step == Guard::Step::kShut;
-  is_beyond_a_hole(hold, packet) ? parts_.ways.on_client_back(guard->site) : stand_down(*guard);
+  is_beyond_a_hole(hold, packet) ? ways_.on_client_back(guard->site) : stand_down(*guard);
   return false;
 }
 
 bool ShutWindows::follow_segment(const Hold& hold, const Packet& packet) {
   Guard* guard = guard_of(hold);
   if (guard == nullptr || guard->step == Guard::Step::kOpened) return false;
-  if (is_beyond_a_hole(hold, packet)) parts_.ways.on_client_back(guard->site);
+  if (is_beyond_a_hole(hold, packet)) ways_.on_client_back(guard->site);
   // After a timeout, Linux would send the new writes before a second lost segment (RFC 5682). So the ACK
   // leaves with the window still shut.
   if (guard->step == Guard::Step::kShut && guard->kept.empty() && !is_beyond_a_hole(hold, packet)) {
@@ -132,7 +131,7 @@ bool ShutWindows::follow_segment(const Hold& hold, const Packet& packet) {
     return false;
   }
   // A reply that was overtaken may have opened it again.
-  guard->step < Guard::Step::kShut ? shut(*guard) : parts_.ends.tell_window(hold, 0);
+  guard->step < Guard::Step::kShut ? shut(*guard) : ends_.tell_window(hold, 0);
   guard->kept.assign(packet.bytes.begin(), packet.bytes.end());
   guard->kept_seq = packet.seq;
   guard->due = from;
@@ -143,7 +142,7 @@ bool ShutWindows::follow_segment(const Hold& hold, const Packet& packet) {
 Time ShutWindows::sack_counts_from(const Guard& guard) const {
   const ClientTimer& timer = guard.timer;
   const auto [smoothed, timeout] = timer.estimate();
-  const Duration way = parts_.ways.from(guard.hold->via_site()) + parts_.ways.access(timer, guard.site);
+  const Duration way = ways_.from(guard.hold->via_site()) + ways_.access(timer, guard.site);
   // Linux's is no longer than this, though a busy link or agent may have made ours a little too short.
   const Duration least_trip =
       Duration{timer.trip} + kGuardsTick / 2 +
@@ -151,7 +150,7 @@ Time ShutWindows::sack_counts_from(const Guard& guard) const {
   const Time first_lost = guard.began - kTimerError + 2 * kGuardsTick;  // A shutting waits for its tick.
   const Time shut_at = guard.step == Guard::Step::kShut ? guard.shut_at : now();
   // A client's first packets come by a forwarder of our own site, which hides how far away it is.
-  const bool is_hidden = guard.hold->via_site() == parts_.own_site;
+  const bool is_hidden = guard.hold->via_site() == node_.self.site;
   const Time shut_by = shut_at + (is_hidden ? longest_way(guard) : way);
   if (guard.kept.empty() && first_lost + timeout < shut_by) return shut_at + least_trip;
   const Time sent = now() - way;
@@ -191,19 +190,19 @@ Time ShutWindows::tick() {
 
 bool ShutWindows::is_pointless(const Guard& guard) const {
   return guard.step < Guard::Step::kShut &&
-         (now() >= guard.began + kOutageAllowed || parts_.ways.was_false_alarm(guard.site, guard.began));
+         (now() >= guard.began + kOutageAllowed || ways_.was_false_alarm(guard.site, guard.began));
 }
 
 // While the way is cut, a probe that is stopped only brings on a timeout that is lost too.
 bool ShutWindows::waits_for_the_way(const Guard& guard) const {
   return guard.step == Guard::Step::kCut && !is_pointless(guard) &&
-         !(parts_.ways.is_back(guard.site, guard.began) && parts_.peers.has_quorum());
+         !(ways_.is_back(guard.site, guard.began) && node_.peers.has_quorum());
 }
 
 void ShutWindows::open_inherited() {
   constexpr size_t kSweptAtOnce = 8192;
   for (const size_t last = inherited_ - std::min(inherited_, kSweptAtOnce); inherited_ > last;) {
-    Hold& hold = parts_.table.records()[--inherited_];
+    Hold& hold = table_.records()[--inherited_];
     if (hold.id != HoldId::kNone && hold.timer().is_guarded)
       guards_.try_emplace(hold.id, Guard{.hold = &hold, .timer = hold.timer(), .step = Guard::Step::kShut});
   }
@@ -217,7 +216,7 @@ bool ShutWindows::step(Guard& guard) {
     step_toward_shutting(guard);
     return true;
   }
-  if (guard.kept.empty() && guard.window != 0) parts_.ends.tell_window(*guard.hold, guard.window);
+  if (guard.kept.empty() && guard.window != 0) ends_.tell_window(*guard.hold, guard.window);
   if (step == Guard::Step::kShut) open(guard);
   return step == Guard::Step::kShut;
 }
@@ -227,11 +226,11 @@ void ShutWindows::step_toward_shutting(Guard& guard) {
   using Step = Guard::Step;
   if (guard.step == Step::kCut && now() > guard.began + kQuickRouter + 3 * kGuardsTick) {
     guard.step = Step::kMoving;
-    guard.due = now() + kRouterSpreads - parts_.ways.from(guard.site);
+    guard.due = now() + kRouterSpreads - ways_.from(guard.site);
   }
   if (guard.due > now()) return;
   if ((guard.step == Step::kAsking || guard.step == Step::kMoving) && needs_question(guard))
-    ask_what_is_missing(parts_.ends, *guard.hold, /*is_busy=*/false);
+    ask_what_is_missing(ends_, *guard.hold, /*is_busy=*/false);
   guard.step = guard.step == Step::kAsking ? Step::kCut : Step::kBack;
   if (guard.step == Step::kCut) return;
   guard.due =
@@ -245,7 +244,7 @@ void ShutWindows::shut(Guard& guard) {
   guard.shut_at = now();
   guard.due = now() + std::min(guard.timer.estimate().timeout + kTimerError,
                                kOutageAllowed - detour(guard) - 3 * kSlowFabric / 2);
-  parts_.ends.tell_window(*guard.hold, 0);
+  ends_.tell_window(*guard.hold, 0);
 }
 
 // The server's packets are no longer changed.
@@ -253,7 +252,7 @@ void ShutWindows::open(Guard& guard) {
   guard.step = Guard::Step::kOpened;
   guard.due = now() + kLongestTrip;
   const std::vector<uint8_t> kept = std::exchange(guard.kept, {});
-  if (!kept.empty()) parts_.ends.hand_over(*guard.hold, kept);
+  if (!kept.empty()) ends_.hand_over(*guard.hold, kept);
 }
 
 void ShutWindows::stand_down(Guard& guard) {

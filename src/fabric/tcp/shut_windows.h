@@ -18,19 +18,9 @@ namespace ff {
 
 class ShutWindows {
  public:
-  struct Parts {
-    const Settings& settings;
-    SiteId own_site;
-    const Clocks& clocks;
-    const Peers& peers;
-    HoldTable& table;
-    const LentHolds& lent;
-    const TcpEnds& ends;
-    Ways& ways;
-    Handshakes& handshakes;
-  };
-
-  explicit ShutWindows(const Parts& parts) : parts_(parts) {}
+  ShutWindows(const Knowledge& node, HoldTable& table, const LentHolds& lent, const TcpEnds& ends, Ways& ways,
+              Handshakes& handshakes)
+      : node_(node), table_(table), lent_(lent), ends_(ends), ways_(ways), handshakes_(handshakes) {}
 
   void on_gap(Hold& hold, Time began);
   // Before the hold has seen it come through `from`. True if its number may hide that bytes are missing.
@@ -76,11 +66,11 @@ class ShutWindows {
     std::vector<uint8_t> kept;  // A segment beyond a hole.
   };
 
-  Time now() const { return parts_.clocks.now(); }
+  Time now() const { return node_.now(); }
   void on_move(Hold& hold, const Packet& packet);
   Time search_silent_sites();
   void guard(Hold& hold, Time began, TokenBucket& allowance);
-  Duration longest_way(const Guard& guard) const { return parts_.ways.longest(guard.timer, guard.site); }
+  Duration longest_way(const Guard& guard) const { return ways_.longest(guard.timer, guard.site); }
   Duration detour(const Guard& guard) const { return longest_way(guard) - Duration{guard.timer.trip} / 2; }
   bool needs_guard(const Guard& guard) const;
   bool needs_question(const Guard& guard) const;
@@ -101,15 +91,19 @@ class ShutWindows {
   void shut(Guard& guard);
   void open(Guard& guard);
 
-  const Parts parts_;
+  const Knowledge& node_;
+  HoldTable& table_;
+  const LentHolds& lent_;
+  const TcpEnds& ends_;
+  Ways& ways_;
+  Handshakes& handshakes_;
   absl::flat_hash_map<HoldId, Guard> guards_;
   TokenBucket for_gaps_{kRepairsPerSecond, kRepairsAtOnce};
   TokenBucket for_silences_{kRepairsPerSecond, kRepairsAtOnce};  // Some of those are false alarms.
   Time guards_due_{};
   SiteSet silent_;
-  size_t unsearched_ = 0;  // For the clients of those sites.
-  size_t inherited_ =
-      parts_.table.records().size();  // Below this, the last agent may have left windows shut.
+  size_t unsearched_ = 0;                       // For the clients of those sites.
+  size_t inherited_ = table_.records().size();  // Below this, the last agent may have left windows shut.
 };
 
 }  // namespace ff

@@ -5,8 +5,16 @@
 namespace ff {
 
 // An open client's answer has its true numbers, and draws an exact RST from a host that has no socket for it.
-void TcpEnds::probe_client(const Hold& hold) const {
-  node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeKeepalive);
+void TcpEnds::probe_client(const Hold& hold, Counter why) const {
+  notifier_.probe(hold.flow, hold.isns(), why);
+}
+
+// TCP heeds only an error that quotes its oldest unacknowledged byte.
+void TcpEnds::nudge(const Hold& hold, Direction direction) const {
+  if (direction == Direction::kToClient) return notifier_.nudge(hold.flow, hold.client_acked);
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
+  ports_.send_to_server(
+      hold.backend, build_unreachable(buffer, hold.flow, direction, Unreachable::kHost, hold.server_acked));
 }
 
 // An old byte is always answered, unlike a bare ACK.
@@ -41,7 +49,7 @@ void TcpEnds::reset_server(const Hold& hold) const {
 
 void TcpEnds::reset_both_ends(Hold& hold, Counter why) const {
   lent_.take_back(hold);
-  node_.notifier.reset_unheard(hold.flow, hold.server_next, why);
+  notifier_.reset_unheard(hold.flow, hold.server_next, why);
   reset_server(hold);
   hold.state = Hold::State::kAborted;
 }
@@ -52,10 +60,10 @@ void TcpEnds::send_to_server(const Hold& hold, const Segment& segment) const {
 }
 
 void TcpEnds::send_to_client(const Hold& hold, const Segment& segment, Counter why) const {
-  node_.counters.add(why);
+  counters_.add(why);
   std::array<uint8_t, kMaxHeaderBytes + 1> buffer;
-  node_.ports.send_to_player(hold.flow.client.address,
-                             build_tcp(buffer, hold.flow, Direction::kToClient, segment));
+  players_.send_to_player(hold.flow.client.address,
+                          build_tcp(buffer, hold.flow, Direction::kToClient, segment));
 }
 
 }  // namespace ff

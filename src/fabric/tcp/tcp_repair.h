@@ -2,6 +2,7 @@
 // never. These are the helpers that watch a connection's packets at the gate. Each header names its case.
 #pragma once
 
+#include "fabric/node.h"
 #include "fabric/tcp/brake.h"
 #include "fabric/tcp/deaf_servers.h"
 #include "fabric/tcp/keepalives.h"
@@ -14,15 +15,14 @@ namespace ff {
 
 struct TcpRepair {
   TcpRepair(Node& node, AgentPorts& ports, HoldTable& table, LentHolds& lent)
-      : ends(node, ports, lent),
+      : ends(node.ports, ports, node.notifier, node.counters, lent),
         brake(node),
-        unanswered_syns(node, table),
-        deaf_servers(node, table, lent, ends),
+        unanswered_syns(node, node.transport, node.notifier, table),
+        deaf_servers(node, node.notifier, table, lent, ends),
         receipts(node.clocks),
-        ways(node.settings, node.clocks, node.peers),
-        handshakes(node.clocks, node.peers, ways),
-        shut_windows(
-            {node.settings, node.self.site, node.clocks, node.peers, table, lent, ends, ways, handshakes}),
+        ways(node),
+        handshakes(node, ways),
+        shut_windows(node, table, lent, ends, ways, handshakes),
         keepalives(node.clocks, node.rules, node.counters, lent, ends),
         lost_resets(node, table, lent, ends) {}
 

@@ -11,14 +11,17 @@
 
 #include <map>
 
-#include "fabric/node.h"
+#include "fabric/base/notifier.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/hold_table.h"
+#include "fabric/transport/transport.h"
 
 namespace ff {
 
 class UnansweredSyns {
  public:
-  UnansweredSyns(Node& node, const HoldTable& table) : node_(node), table_(table) {}
+  UnansweredSyns(const Knowledge& node, Transport& transport, Notifier& notifier, const HoldTable& table)
+      : node_(node), transport_(transport), notifier_(notifier), table_(table) {}
 
   void on_admitted(const Hold& hold) {
     if (const auto found = is_answered(hold) ? waits_.find(hold.id) : waits_.end(); found != waits_.end())
@@ -94,13 +97,15 @@ class UnansweredSyns {
       if (!node_.peers.alive(hold.via) || !node_.peers.has_quorum()) return;
       std::array<uint8_t, kMaxHeaderBytes> buffer;
       const Segment reset{.ack = hold.attempt_isn + 1, .flags = tcp::kRst | tcp::kAck};
-      node_.transport.send(
-          hold.via, msg::ForPlayer{hold.flow, build_tcp(buffer, hold.flow, Direction::kToClient, reset)});
+      transport_.send(hold.via,
+                      msg::ForPlayer{hold.flow, build_tcp(buffer, hold.flow, Direction::kToClient, reset)});
     }
-    node_.notifier.refuse(hold.flow, hold.attempt_isn, Counter::kRefusedUnanswered);
+    notifier_.refuse(hold.flow, hold.attempt_isn, Counter::kRefusedUnanswered);
   }
 
-  Node& node_;
+  const Knowledge& node_;
+  Transport& transport_;
+  Notifier& notifier_;
   const HoldTable& table_;
   absl::flat_hash_map<HoldId, Wait> waits_;
   absl::flat_hash_map<IpAddress, Time> connected_at_;  // By anycast address.

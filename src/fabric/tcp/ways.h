@@ -2,18 +2,17 @@
 // when its clients came back by another. A busy site's silence shows long before the monitors suspect it.
 #pragma once
 
-#include "fabric/peers/peers.h"
+#include "fabric/knowledge.h"
 #include "fabric/tables/client_timer.h"
 
 namespace ff {
 
 class Ways {
  public:
-  Ways(const Settings& settings, const Clocks& clocks, const Peers& peers)
-      : settings_(settings), clocks_(clocks), peers_(peers) {}
+  explicit Ways(const Knowledge& node) : node_(node) {}
 
   Duration from(SiteId site) const {
-    return site < settings_.sites ? peers_.site(site).round_trip / 2 : Duration{};
+    return site < node_.settings.sites ? node_.peers.site(site).round_trip / 2 : Duration{};
   }
   // From a client to its site.
   Duration access(const ClientTimer& timer, SiteId site) const {
@@ -21,30 +20,30 @@ class Ways {
   }
   // It may come back through any site.
   Duration longest(const ClientTimer& timer, SiteId site) const {
-    return peers_.longest_round_trip() / 2 + access(timer, site);
+    return node_.peers.longest_round_trip() / 2 + access(timer, site);
   }
 
   void on_client_packet(SiteId site) {
     Way& way = ways_[site];
-    const Duration pause = clocks_.now() - way.heard_at;
+    const Duration pause = node_.now() - way.heard_at;
     if (way.silent_since == way.heard_at && pause < kSuspectAfter) way.false_alarm = gap_began(site);
-    way.heard_at = clocks_.now();
+    way.heard_at = node_.now();
     way.longest_pause =
         std::max(way.longest_pause - std::min(pause, kPauseTooLong) / 64, std::min(pause, kPauseTooLong));
   }
   // One of its clients has come by a new way, or has shown that it lost bytes.
-  void on_client_back(SiteId site) { ways_[site].back_at = clocks_.now(); }
+  void on_client_back(SiteId site) { ways_[site].back_at = node_.now(); }
 
   // Each silence is returned once. `due` is brought forward to when the next may show.
   SiteSet take_silent(Time& due) {
     SiteSet silent;
-    for (SiteId site = 0; site < settings_.sites; ++site) {
+    for (SiteId site = 0; site < node_.settings.sites; ++site) {
       Way& way = ways_[site];
       const Time shows_at = way.heard_at + kLeastSilence + 2 * way.longest_pause;
       if (way.silent_since == way.heard_at ||
-          std::max(shows_at, clocks_.now()) >= way.heard_at + kLongestSilence)
+          std::max(shows_at, node_.now()) >= way.heard_at + kLongestSilence)
         continue;
-      if (clocks_.now() < shows_at) {
+      if (node_.now() < shows_at) {
         due = std::min(due, shows_at);
         continue;
       }
@@ -73,9 +72,7 @@ class Ways {
     Time back_at{};
   };
 
-  const Settings& settings_;
-  const Clocks& clocks_;
-  const Peers& peers_;
+  const Knowledge& node_;
   std::array<Way, kMaxSites> ways_{};
 };
 
