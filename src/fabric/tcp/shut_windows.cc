@@ -30,7 +30,10 @@ void mark(Hold& hold, ClientTimer timer, bool is_guarded) {
 }  // namespace
 
 // The news of it may have waited for a monitor's beat.
-void ShutWindows::on_gap(Hold& hold, Time began) { guard(hold, began - kBeat, for_gaps_); }
+void ShutWindows::on_gap(Hold& hold, Time began) {
+  guard(hold, began - kBeat, for_gaps_);
+  if (Guard* guard = guard_of(hold)) guard->is_gap_certain = true;
+}
 
 // A quick router moves a client before its site is suspected, and the search for the gap's clients then
 // misses it.
@@ -49,8 +52,9 @@ Time ShutWindows::search_silent_sites() {
   }
   for (const size_t last = unsearched_ - std::min(unsearched_, kSearchedAtOnce); unsearched_ > last;) {
     Hold& hold = holds[--unsearched_];
-    if (hold.id != HoldId::kNone && hold.flow.is_tcp() && silent_.has(hold.via_site()))
-      guard(hold, ways_.gap_began(hold.via_site()), for_silences_);
+    if (hold.id != HoldId::kNone && hold.flow.is_tcp() && silent_.has(hold.via_site()) &&
+        ways_.is_silent(hold.via_site()))
+      guard(hold, ways_.last_sent_at(hold.via_site()), for_silences_);
   }
   return unsearched_ > 0 ? now() : due;
 }
@@ -190,7 +194,7 @@ Time ShutWindows::tick() {
 
 bool ShutWindows::is_pointless(const Guard& guard) const {
   return guard.step < Guard::Step::kShut &&
-         (now() >= guard.began + kOutageAllowed || ways_.was_false_alarm(guard.site, guard.began));
+         (now() >= guard.began + kOutageAllowed || !(guard.is_gap_certain || ways_.is_silent(guard.site)));
 }
 
 // While the way is cut, a probe that is stopped only brings on a timeout that is lost too.

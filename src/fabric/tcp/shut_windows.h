@@ -58,9 +58,10 @@ class ShutWindows {
     ClientTimer timer{};
     uint16_t window = timer.window;  // The server's last.
     Step step = Step::kAsking;
-    SiteId site = 0;  // Where its client was before the gap.
-    Time began;       // The gap.
-    Time due;         // Of the next step.
+    SiteId site = 0;              // Where its client was before the gap.
+    bool is_gap_certain = false;  // A site that has only fallen silent may be idle, or have stalled.
+    Time began;                   // The gap.
+    Time due;                     // Of the next step.
     Time shut_at{};
     uint32_t kept_seq = 0;
     std::vector<uint8_t> kept;  // A segment beyond a hole.

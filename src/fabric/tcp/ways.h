@@ -25,11 +25,8 @@ class Ways {
 
   void on_client_packet(SiteId site) {
     Way& way = ways_[site];
-    const Duration pause = node_.now() - way.heard_at;
-    if (way.silent_since == way.heard_at && pause < kSuspectAfter) way.false_alarm = gap_began(site);
-    way.heard_at = node_.now();
-    way.longest_pause =
-        std::max(way.longest_pause - std::min(pause, kPauseTooLong) / 64, std::min(pause, kPauseTooLong));
+    const Duration pause = std::min(node_.now() - std::exchange(way.heard_at, node_.now()), kPauseTooLong);
+    way.longest_pause = std::max(way.longest_pause - pause / 64, pause);
   }
   // One of its clients has come by a new way, or has shown that it lost bytes.
   void on_client_back(SiteId site) { ways_[site].back_at = node_.now(); }
@@ -40,22 +37,19 @@ class Ways {
     for (SiteId site = 0; site < node_.settings.sites; ++site) {
       Way& way = ways_[site];
       const Time shows_at = way.heard_at + kLeastSilence + 2 * way.longest_pause;
-      if (way.silent_since == way.heard_at ||
-          std::max(shows_at, node_.now()) >= way.heard_at + kLongestSilence)
-        continue;
+      if (is_silent(site) || std::max(shows_at, node_.now()) >= way.heard_at + kLongestSilence) continue;
       if (node_.now() < shows_at) {
         due = std::min(due, shows_at);
         continue;
       }
       way.silent_since = way.heard_at;
-      way.gap_began = way.heard_at - from(site);
       silent.set(site, true);
     }
     return silent;
   }
-  // At the site, by its latest silence.
-  Time gap_began(SiteId site) const { return ways_[site].gap_began; }
-  bool was_false_alarm(SiteId site, Time began) const { return ways_[site].false_alarm == began; }
+  bool is_silent(SiteId site) const { return ways_[site].silent_since == ways_[site].heard_at; }
+  // When its last packet left it.
+  Time last_sent_at(SiteId site) const { return ways_[site].heard_at - from(site); }
   bool is_back(SiteId site, Time began) const { return ways_[site].back_at >= began; }
 
  private:
@@ -67,8 +61,6 @@ class Ways {
     Time heard_at{};
     Duration longest_pause{};  // Of late.
     Time silent_since{};
-    Time gap_began{};
-    Time false_alarm = Time::min();  // The beginning of the last gap that turned out to be a hitch.
     Time back_at{};
   };
 
