@@ -71,6 +71,7 @@ Entries from before 0.5.0 use these names:
 - [Late connections: the timer moves into the hold](late-connections.md) (0.5.0)
 - [Why young connections are late on long links](loss-probes.md) (0.3.0)
 - [One shut window, and a SACK from the client's new site](one-shut-window.md) (0.6.0)
+- [Far clients are guarded from a site's silence on](guards-from-silence.md) (0.6.0)
 - [When to nudge](nudge.md) (0.1.0)
 - [The nudge on long links](nudge-on-long-links.md) (0.1.0)
 - [What a slow handshake costs later](slow-handshakes.md) (0.3.0)
@@ -463,6 +464,7 @@ Entries from before 0.5.0 use these names:
 - [Sites whose first forwarders are dead](bugs/dead-racks.md) (0.4.0)
 - [A doubt that became a death](bugs/doubt-is-no-death.md) (0.4.0)
 - [A forwarder that loses its own site](bugs/forwarder-cut-from-its-site.md) (0.4.0)
+- [A stalled agent's players were reset after a second](bugs/muted-echo.md) (0.6.0)
 - [Late or refused under one fault](bugs/lanes-and-thin-paths.md) (0.4.0)
 - [Views of thousands of hosts](bugs/long-views.md) (0.4.0)
 - [A host that loses most of what it is sent](bugs/lossy-host.md) (0.4.0)
