@@ -10,9 +10,9 @@ It then had the whole load's mixture, and we read each kind packet by packet. Fi
 
 | Kind | Before | Cause | After |
 |---|--:|---|--:|
-| A lost write, and a second about 500 to 700 ms later | 233 | The window was shut just before the timeout. The second write had put the probe off until then, and its SACK had the far link to cross twice. | 2 |
-| A lost write and FIN, with a near host | 14 | Both questions came before the router had moved the client. | 1 |
-| The same between the farthest sites | 41 | See below. | 33 |
+| A lost write, and a second about 500 to 700 ms later | 231 | The window was shut just before the timeout. The second write had put the probe off until then, and its SACK had the far link to cross twice. | 2 |
+| A lost write and FIN, with a near host | 13 | Both questions came before the router had moved the client. | 1 |
+| The same between the farthest sites | 40 | See below. | 34 |
 
 ## What each change gains
 

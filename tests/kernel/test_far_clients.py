@@ -54,7 +54,7 @@ def lose_site(lab: Lab) -> threading.Thread:
 
 
 def test_two_lost_segments_arrive_whole(tmp_path: Path) -> None:
-    """A busy machine may lose no write, or ask too late, so only a strict run demands SACKs and the second."""
+    """A busy machine may ask too late, so only a strict run demands the SACKs and the second."""
     with Lab(tmp_path, topology=FAR) as lab:
         matches = join_all(Arena(lab))
         closing = matches[::2]
