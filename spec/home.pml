@@ -298,8 +298,14 @@ inline finish_copying() {
   fi
 }
 
+/* There is room for one deposit, so the next must wait while a maker or an heir is bound by this one. */
 inline withdraw() {
-  ME.deposited = 0; deposit.made = 0; deposit.seat = 0; deposit.until = 0
+  ME.deposited = 0;
+  for (i : 0 .. HOMES - 1) { count = count + (HEIR && home[i].deposited) };
+  if
+  :: count == 0 -> deposit.made = 0; deposit.seat = 0; deposit.until = 0
+  :: else
+  fi
 }
 
 /* Rule 14. The ledger has the votes of a home that had caught up, and the bookmark its epoch and its deposit. The
@@ -363,6 +369,8 @@ end:
               (HAS_READ_DEPOSIT || !deposit.made && (ME.life == READY || BROKEN(DEPOSITOR_NOT_READY) && ME.life == NEW)) ->
               ME.deposited = 1; deposit.made = 1; deposit.kept = 1; deposit.vote = ME.vote[0];
               deposit.seen = ME.seen & 1; deposit.seat = ME.seat; deposit.until = ME.until; settle() }
+  :: d_step { HEIR && (ME.life == NEW || BROKEN(HEIR_HAS_VOTED) && ME.life == READY) && !ME.deposited &&
+              DEPOSIT_IS_PREDECESSORS -> ME.deposited = 1; deposit.until = ME.until; settle() }
   /* Host 1 may lose the deposit at any time. That it has none counts only at the depositor's own epoch. */
   :: d_step { ME.deposited && !deposit.kept && (KEEPER_HEEDS || BROKEN(WITHDRAWN_AFTER_LISTING)) ->
               withdraw(); settle() }

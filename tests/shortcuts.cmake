@@ -25,6 +25,7 @@ fails_without(relief test_sim --gtest_filter=AStarvedForwarder.LosesTheSeatsThat
 fails_without(fetched-routes test_sim --gtest_filter=MovedPackets.FewWaitLongAtForwardersThatAllRestart)
 fails_without(deposits test_sim --gtest_filter=Deposits.OutlastAStallOfTheNextHolder)
 fails_without(late-deposits test_sim --gtest_filter=LateDeposits.FollowTheResets)
+fails_without(heirs test_sim --gtest_filter=Deposits.OutlastCrashesInQuickSuccession)
 fails_without(lent-ledgers test_sim --gtest_filter=Ledgers.LendASiblingWhatOnlyTheLostHomesKnew)
 fails_without(sole-witnesses test_sim --gtest_filter=Seats.AReturningSiteIsFilledByTheOneHomeThatIsLeft)
 fails_without(early-votes test_sim --gtest_filter=LostHomes.TcpStaysOpenThroughHandovers)

@@ -76,6 +76,8 @@ local MESSAGES = {
   { "Roster", "revision offset last part:bytes census:Census" },
   { "Enrol", "nonce" },
   { "Enrolled", "nonce" },
+  { "Bequest", "shard id cover:Cover" },
+  { "Heir", "shard id agrees" },
   { "Arrivals", "sent tally:Tally answers question_bytes is_overloaded" },
   { "Yield", "id flow:flow" },
   { "Yielded", "id flow:flow floor:ballot" },

@@ -23,14 +23,15 @@ using All =
             Stamp, Proposed, Vouch, Found, Ping, Pong, Returned, Closed, Brief, Beat, Report, Echo, View,
             Relay, Owed, SoleCopy, Verified, Passed, Relayed, Finished, Confirmed, Deposit, DepositKept,
             NoPlace, Admitted, Place, Placed, Resident, Witness, Witnessed, PortsUsed, PortsHeard, Changes,
-            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Arrivals, Yield, Yielded, Told,
-            Proof, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed, Way, Lost,
-            Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold, Settle, Settled, Reused, HalfOpen,
-            Outdated, Present, LastClaim, Plea, Reprieve, Parcel, Receipt, GetSilentHosts, SilentHost>;
+            ChangesRead, Kept, NoWayBack, GetRoster, Roster, Enrol, Enrolled, Bequest, Heir, Arrivals, Yield,
+            Yielded, Told, Proof, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed,
+            Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold, Settle, Settled,
+            Reused, HalfOpen, Outdated, Present, LastClaim, Plea, Reprieve, Parcel, Receipt, GetSilentHosts,
+            SilentHost>;
 
 // The others are only for forwarders.
-using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, GetRoster,
-                              Enrolled, Pass, LastClaim, Reprieve>;
+using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
+                              GetRoster, Enrolled, Pass, LastClaim, Reprieve>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold, Departed>;
 using OnlyForStartup = mp_list<Roster>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way, Parcel, Receipt>;

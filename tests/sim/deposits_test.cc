@@ -296,13 +296,11 @@ TEST(Rebuild, NamesTheHostsThatItWaitsFor) {
 }
 
 // The next holders are seated, but crash before they have read the deposits.
-TEST(Ledgers, OutlastCrashesInQuickSuccession) {
+TEST(Deposits, OutlastCrashesInQuickSuccession) {
   for (const size_t forwarders : {1, 3}) {
     for (const Duration life : {50ms, 100ms, 170ms, 250ms, 400ms}) {
       SCOPED_TRACE(fmt::format("{} {}", forwarders, life / 1ms));
-      Plan plan = DepositStage::plan(3, forwarders, 40ms);
-      plan.ledgers = true;
-      DepositStage stage(plan);
+      DepositStage stage(3, forwarders);
       stage.lost_host().power_off();
       stage.run_for(3s);
       for (int crash = 0; crash < 3; ++crash) stage.crash_running_forwarders(life);
@@ -312,8 +310,8 @@ TEST(Ledgers, OutlastCrashesInQuickSuccession) {
   }
 }
 
-// The next holders copy from the other sites, and never read their predecessors' deposits.
-TEST(Deposits, AreWithdrawnByTheNextHoldersWhenTheHostReturns) {
+// Its heirs copy from the other sites, and never read the deposits that they have taken on.
+TEST(Deposits, AreWithdrawnByTheirHeirsWhenTheHostReturns) {
   Plan plan = DepositStage::plan(3, 1, 40ms);
   plan.kind = Kind::kMixed;  // Its outages may be long enough to end connections.
   DepositStage stage(plan);

@@ -31,6 +31,7 @@ namespace ff {
   X(kFetchedRoutes, "fetched-routes")             \
   X(kDeposits, "deposits")                        \
   X(kLateDeposits, "late-deposits")               \
+  X(kHeirs, "heirs")                              \
   X(kLentLedgers, "lent-ledgers")                 \
   X(kSoleWitnesses, "sole-witnesses")             \
   X(kEarlyVotes, "early-votes")

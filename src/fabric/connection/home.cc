@@ -102,6 +102,7 @@ void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool 
   const bool may_vote = transfers_.may_vote(shard, propose.flow);
   invariant(seats_.votes(shard) && may_vote && propose.epoch == seats_.epoch(shard),
             "a grant is a well informed voter's, at its own epoch");
+  depositor_.note_grant();
   const bool is_collected = !propose.collectors.empty() && propose.collectors.lowest() < node_.settings.sites;
   grants_.add(runner.info.id, propose.id, may_be_old,
               is_collected ? seats_.holder(shard, propose.collectors.lowest()) : NodeId::kNone);

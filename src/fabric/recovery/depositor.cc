@@ -15,6 +15,12 @@ constexpr size_t kHostsPerEntry = 10;
 }  // namespace
 
 bool Depositor::withholds(ShardId shard, NodeId host) const {
+  if (const auto found = inherited_.find(shard); found != inherited_.end()) {
+    const auto names = [&](const Inherited& one) {
+      return std::ranges::binary_search(one.cover.hosts, host);
+    };
+    if (std::ranges::any_of(found->second, names)) return true;
+  }
   if (!may_be_named_[hole_of(host)]) return false;
   return std::ranges::any_of(deposits_[shard], [&](const Deposit& deposit) {
     return std::ranges::any_of(deposit.hosts,
@@ -63,9 +69,10 @@ void Depositor::on_kept(const Peer& keeper, const msg::DepositKept& kept) {
   note_keepers(kept.shard);
 }
 
+// An heir's promises have no place there.
 void Depositor::note_keepers(ShardId shard) {
   Bookmark::Keepers keepers{};
-  if (deposits_[shard].size() > keepers.size()) {
+  if (deposits_[shard].size() > keepers.size() || inherited_.contains(shard)) {
     keepers = Bookmark::kTooManyKeepers;
   } else {
     std::ranges::transform(deposits_[shard], keepers.begin(), &Deposit::keeper);
@@ -89,7 +96,42 @@ void Depositor::resume() {
     }
   }
   may_be_named_.set();
+  has_granted_ = true;
   next_shard_ = 0;
+}
+
+void Depositor::on_bequest(Peer& keeper, const msg::Bequest& bequest) {
+  if (bequest.shard >= deposits_.size()) return;
+  const bool agrees = !has_granted_ && node_.settings.takes(Shortcut::kHeirs);
+  if (agrees) bookmark_.note_keepers(bequest.shard, Bookmark::kTooManyKeepers);
+  transport_.send(keeper, msg::Heir{bequest.shard, bequest.id, agrees});
+  if (!agrees) return;
+  std::vector<Inherited>& inherited = inherited_[bequest.shard];
+  const auto is_same = [&](const Inherited& one) {
+    return one.keeper == keeper.info.id && one.cover.held_at == bequest.cover.held_at &&
+           one.cover.hosts == bequest.cover.hosts;
+  };
+  if (std::ranges::none_of(inherited, is_same)) inherited.push_back({keeper.info.id, bequest.cover});
+  next_lap_ = {};
+}
+
+// Any sooner, a withdrawal could take the deposit from its own rebuild.
+void Depositor::take_on_inherited(ShardId shard) {
+  const auto found = inherited_.find(shard);
+  if (found == inherited_.end() || !transfers_.caught_up(shard)) return;
+  std::vector<Deposit>& deposits = deposits_[shard];
+  std::erase_if(found->second, [&](const Inherited& one) {
+    if (seats_.config(shard).seats[node_.self.site].since <= one.cover.held_at) return false;
+    auto deposit = std::ranges::find(deposits, one.keeper, &Deposit::keeper);
+    if (deposit == deposits.end()) deposit = deposits.insert(deposits.begin(), {.keeper = one.keeper});
+    // As the last of its hosts, these make review() send a new version.
+    deposit->hosts.push_back(std::make_shared<const std::vector<NodeId>>(one.cover.hosts));
+    deposit->wanted_from = last_id_ + 1;
+    deposit->held_at = held_at(shard);
+    for (const NodeId host : one.cover.hosts) may_be_named_.set(hole_of(host));
+    return true;
+  });
+  if (found->second.empty()) inherited_.erase(found);
 }
 
 Time Depositor::tick() {
@@ -97,7 +139,8 @@ Time Depositor::tick() {
   const bool begins_to_leave = !deposits_all_ && must_deposit_all();
   deposits_all_ |= begins_to_leave;
   if (changes.first != changes_seen_.first || begins_to_leave) survey_hosts();
-  if (std::exchange(changes_seen_, changes) != changes && (has_deposits_ || !silent_->empty()))
+  if (std::exchange(changes_seen_, changes) != changes &&
+      (has_deposits_ || !silent_->empty() || !inherited_.empty()))
     next_lap_ = {};
   if (next_shard_ == deposits_.size()) {
     // Under a stream of changes, a lap begins at most once a beat unless the silent hosts are others.
@@ -187,6 +230,7 @@ void Depositor::review(ShardId shard) {
   std::vector<Deposit>& deposits = deposits_[shard];
   // They are its successor's now, and no later holder will trust them.
   if (!seats_.votes(shard)) return deposits.clear();
+  take_on_inherited(shard);
   has_deposits_ |= !deposits.empty();
   if (!transfers_.has_votes_for(shard, *silent_)) return;
   if (may_wait(shard)) {
@@ -273,7 +317,7 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
 
 // The successor knows only what may stand, and sends each deposit again.
 void Depositor::serialize(Archive& archive) {
-  archive(last_id_);
+  archive(inherited_, has_granted_, last_id_);
   for (std::vector<Deposit>& deposits : deposits_) {
     deposits.resize(archive.count(deposits.size()));
     for (Deposit& deposit : deposits) {

@@ -2,7 +2,8 @@
 // silent, each home leaves its votes for that host with an agent, where the seat's next holder finds them.
 // The home grants that host nothing until the agent has confirmed that the deposit no longer speaks for it.
 // A home that is about to stop does the same for every host, since any of them may die before its successor
-// has caught up.
+// has caught up. A process that has yet to vote takes on its predecessor's deposits unread, so that they
+// outlast it if it crashes.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -37,8 +38,10 @@ class Depositor {
   // The agents have its votes, or they cannot be given them in time.
   bool has_left() const;
   void on_kept(const Peer& keeper, const msg::DepositKept& kept);
+  void on_bequest(Peer& keeper, const msg::Bequest& bequest);
   // Rule 14: the deposits of the last process bind this one.
   void resume();
+  void note_grant() { has_granted_ = true; }
   Time tick();
   void serialize(Archive& archive);
 
@@ -55,6 +58,15 @@ class Depositor {
     uint32_t unanswered = 0;  // Versions for the wanted hosts.
   };
 
+  // It binds the home from its first tenure after the cover's, and is an ordinary deposit once that has
+  // caught up.
+  struct Inherited {
+    NodeId keeper = NodeId::kNone;
+    msg::Cover cover;
+
+    void serialize(Archive& archive) { archive(keeper, cover); }
+  };
+
   static constexpr size_t kHoles = 16384;
   static size_t hole_of(NodeId host) { return static_cast<size_t>(host) % kHoles; }
 
@@ -65,6 +77,7 @@ class Depositor {
   bool covers_live_host(const Deposit& deposit) const;
   bool may_wait(ShardId shard) const;
   bool is_kept(ShardId shard) const;
+  void take_on_inherited(ShardId shard);
   void note_keepers(ShardId shard);
   void review(ShardId shard);
   void send(ShardId shard, Deposit& deposit);
@@ -86,7 +99,9 @@ class Depositor {
   std::vector<NodeId> keepers_;
   absl::flat_hash_set<NodeId> started_;         // The hosts that their monitors have heard.
   std::vector<std::vector<Deposit>> deposits_;  // By shard. Of a shard's, the last is the one in use.
-  Writer entries_;                              // Of the page that is being filled.
+  absl::flat_hash_map<ShardId, std::vector<Inherited>> inherited_;
+  Writer entries_;  // Of the page that is being filled.
+  bool has_granted_ = false;
   uint64_t last_id_ = node_.first_id - 1;
   std::pair<uint64_t, uint64_t> changes_seen_;
   bool has_deposits_ = false;  // As the latest lap has found, like the next.

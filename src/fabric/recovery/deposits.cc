@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr size_t kMostDepositedBytes = size_t{128} << 20;  // Over two million votes.
+constexpr uint8_t kTriesForAnHeir = 8;
 
 }  // namespace
 
@@ -35,6 +36,9 @@ void Deposits::on_deposit(Peer& from, const msg::Deposit& deposit) {
     if (!seat.missing.empty()) return;
     drop(seat.kept);
     std::swap(seat.kept, seat.arriving);
+    seat.bound = from.info.id;
+    seat.heirs.clear();
+    seat.asked = NodeId::kNone;
   }
   transport_.send(from, msg::DepositKept{page.id, page.shard});
 }
@@ -70,10 +74,11 @@ void Deposits::drop(Version& version) {
 
 void Deposits::on_membership() {
   for (auto& [place, seat] : seats_) follow_seating(seat, place.first, place.second);
+  ask_for_heirs();
 }
 
-// A new holder may know of no seating but its own and the one before. An empty seat gives no votes, so a
-// deposit passes through it. It ends when the vote moves to another site,
+// A new holder may know of no seating but its own and the one before. An empty seat gives no votes, and an
+// heir none that the deposit lacks, so it passes through both. It ends when the vote moves to another site,
 // and at a strike.
 void Deposits::follow_seating(Seat& seat, SiteId site, ShardId shard) const {
   const Seating& seating = *node_.peers.membership()->sites[site].seating;
@@ -81,13 +86,53 @@ void Deposits::follow_seating(Seat& seat, SiteId site, ShardId shard) const {
   if (seating.seats.empty()) return;
   const auto [holder, since, kind] = seating.seats[shard];
   if (kind != SeatKind::kVoter || held_at < seating.struck_at) return;
-  const bool follows = seating.follows != Revision::kNone && seating.follows <= held_at;
-  if (since > held_at && (holder != NodeId::kNone || !follows)) return;
+  if (since > held_at) {
+    if (seating.follows == Revision::kNone || seating.follows > held_at) return;
+    if (holder != NodeId::kNone && std::erase(seat.heirs, holder) == 0) return;
+    if (holder != NodeId::kNone) seat.bound = holder;
+  }
   held_at = std::max(held_at, seating.revision);
+}
+
+// A successor is asked as soon as it has registered, since it may crash just after it has been seated. But
+// what a home leaves as it stops names every host, this one too, and would hold up all of its heir's votes.
+void Deposits::ask_for_heirs() {
+  ask_at_ = Time::max();
+  for (auto& [place, seat] : seats_) {
+    const msg::Cover& cover = seat.kept.cover;
+    const SiteMembers& site = node_.peers.membership()->sites[place.first];
+    if (cover.hosts.empty() || site.seating->seats.empty() ||
+        std::ranges::binary_search(cover.hosts, node_.self.id))
+      continue;
+    const auto [holder, since, kind] = site.seating->seats[place.second];
+    const NodeId next = since > cover.held_at ? holder : successor_of(site, holder);
+    if (kind != SeatKind::kVoter || next == NodeId::kNone || next == seat.bound) continue;
+    if (std::exchange(seat.asked, next) != next) {
+      // No answer to an earlier process of this agent has the same id.
+      seat.question = uint64_t{table_.header().lives} << 40 | ++questions_;
+      seat.tries_left = kTriesForAnHeir;
+    }
+    if (seat.tries_left == 0) continue;
+    --seat.tries_left;
+    transport_.send(next, msg::Bequest{place.second, seat.question, cover});
+    ask_at_ = node_.now() + kBeat;
+  }
+}
+
+void Deposits::on_heir(const Peer& from, const msg::Heir& heir) {
+  const auto found = seats_.find({from.info.site, heir.shard});
+  if (found == seats_.end()) return;
+  Seat& seat = found->second;
+  if (from.info.id != seat.asked || heir.id != seat.question) return;
+  seat.question = seat.tries_left = 0;
+  if (!heir.agrees) return;
+  seat.heirs.push_back(from.info.id);
+  follow_seating(seat, from.info.site, heir.shard);
 }
 
 // A deposit has served once the seat's next holder has caught up.
 void Deposits::tick() {
+  if (node_.now() >= ask_at_) ask_for_heirs();
   if (node_.peers.membership() == nullptr || !timer_.due(node_.now())) return;
   for (auto& [place, seat] : seats_) {
     const auto [site, shard] = place;
@@ -100,7 +145,7 @@ void Deposits::tick() {
 
 // What was arriving is sent again.
 void Deposits::serialize(Archive& archive) {
-  archive(started_at_, seats_);
+  archive(started_at_, seats_, questions_);
   if (!archive.loading()) return;
   for (auto& [place, seat] : seats_) {
     for (const Bytes votes : seat.kept.pages) bytes_ += votes.size();

@@ -17,6 +17,7 @@ class Deposits {
   // Once the fabric's clock has been restored from the table.
   void start() { started_at_ = clocks_.ballot(); }
   void on_deposit(Peer& from, const msg::Deposit& deposit);
+  void on_heir(const Peer& from, const msg::Heir& heir);
   // What the shard's home in that site has left, if anything.
   std::optional<msg::Page> read(SiteId site, ShardId shard) const;
   bool has(SiteId site, ShardId shard) const { return find(site, shard) != nullptr; }
@@ -35,12 +36,19 @@ class Deposits {
     MissingRanges missing;
     Version arriving;
     Version kept;
+    // The rest is about `kept`.
+    NodeId bound = NodeId::kNone;  // The holder at the time that its cover names.
+    std::vector<NodeId> heirs;     // Those that have agreed to be bound if they are seated next.
+    NodeId asked = NodeId::kNone;
+    uint64_t question = 0;
+    uint8_t tries_left = 0;
 
-    void serialize(Archive& archive) { archive(latest, kept); }
+    void serialize(Archive& archive) { archive(latest, kept, bound, heirs, asked, question, tries_left); }
   };
 
   const Version* find(SiteId site, ShardId shard) const;
   void follow_seating(Seat& seat, SiteId site, ShardId shard) const;
+  void ask_for_heirs();
   void give_up(Seat& seat);
   void drop(Version& version);
 
@@ -52,6 +60,8 @@ class Deposits {
   Ballot started_at_ = Ballot::kNone;
   std::map<std::pair<SiteId, ShardId>, Seat> seats_;
   size_t bytes_ = 0;
+  uint64_t questions_ = 0;
+  Time ask_at_ = Time::max();
   Periodic timer_{1s};
 };
 

@@ -56,6 +56,16 @@ struct DepositKept {  // It has all the pages with this id, or will keep none, a
   uint64_t id;
   ShardId shard;
 };
+struct Bequest {  // From a deposit's keeper to a new process: will it withhold these hosts too?
+  ShardId shard;
+  uint64_t id;
+  Cover cover;
+};
+struct Heir {
+  ShardId shard;
+  uint64_t id;
+  bool agrees;
+};
 struct Behind {  // The home has the Copy's configuration, and has not caught up either.
   uint64_t id;
   ShardId shard;

@@ -10,11 +10,11 @@ constexpr size_t kMostEntries = size_t{1} << 22;
 // A client that was last seen in a site that is silent with its host's may have a whole path there, should
 // they be only cut off, and the host only have stalled.
 bool may_be_served_unseen(const Node& node, NodeId seen_by, NodeId host_id) {
-  const Peer* witness = node.peers.find(seen_by);
+  const Peer* ingress = node.peers.find(seen_by);
   const Peer* host = node.peers.find(host_id);
-  if (witness == nullptr || host == nullptr || node.peers.site_alive(witness->info.site)) return false;
+  if (ingress == nullptr || host == nullptr || node.peers.site_alive(ingress->info.site)) return false;
   return !node.peers.site_alive(host->info.site) && node.peers.health(*host) != Health::kDead &&
-         node.peers.trouble(*host) - node.peers.site_trouble(witness->info.site) <= kOutageAllowed;
+         node.peers.trouble(*host) - node.peers.site_trouble(ingress->info.site) <= kOutageAllowed;
 }
 
 }  // namespace

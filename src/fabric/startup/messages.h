@@ -11,8 +11,8 @@ using AboutOpenings = mp_list<Admitted, Chosen, Claimed, Confirmed, Deny, GetNet
                               NoPlace, Offer, Open, Owed, Ping, Place, Placed, Pong, Proposed, Proof, Refused,
                               Rejected, Resident, Reused, Settle, Settled, Stamp, Vouch, Yielded>;
 // It has no seat.
-using AboutVotes = mp_list<Behind, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose, Release,
-                           Routed, SoleCopy, Told, Votes>;
+using AboutVotes = mp_list<Behind, Bequest, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose,
+                           Release, Routed, SoleCopy, Told, Votes>;
 // It resets nobody.
 using AboutResets = mp_list<Brief, Closed, Finding, ForPlayer, GetSilentHosts, Kept, NoWayBack, SilentHost,
                             Witness, Witnessed>;
