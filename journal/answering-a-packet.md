@@ -5,7 +5,7 @@
 After [the second pass](unseen-clients.md), 48 of 92,400 simulated runs still had a wrong reset. A drill that reuses UDP tuples across a split had one on 15 seeds of 25, where it had had 3 of 24:
 that pass made errors wait for their deadline, and the tuple's next flow began in the wait.
 
-We had each ending print its facts beside the client's journey, so that a campaign sorted its own failures. Each kind below has a script in `tests/sim/unseen_clients_test.cc` that failed before its rule.
+We had each ending print its facts beside the client's journey, so that a campaign sorted its own failures. Each kind below has a script in `tests/sim/lookup/unseen_clients_test.cc` that failed before its rule.
 
 | Kind | Rule |
 |---|---|

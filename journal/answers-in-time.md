@@ -19,7 +19,7 @@ New UDP flows were late more often, for other reasons. They are not counted here
 
 ## What was changed
 
-Each has a test in `tests/sim/answers_test.cc` or `tests/fabric/openings_test.cc` that fails without it.
+Each has a test in `tests/sim/admission/answers_test.cc` or `tests/fabric/openings_test.cc` that fails without it.
 
 | Cause | Change |
 |---|---|

@@ -41,7 +41,7 @@ The heap grew by 320 to 390 MB in the loss, in place of 520 to 600.
 
 Neither shortcut is a new rule. `spec/ending.pml` already lets any set of homes answer, and the main model lets a home never deposit.
 A late deposit has a cost all the same: if three of a shard's homes lose their ledgers within those 2 s, the shard refuses newcomers until the dead hosts have lapsed.
-`tests/sim/storm_test.cc` has that case and the other second faults, and two random runs in seven take every death for a storm.
+`tests/sim/reset/storm_test.cc` has that case and the other second faults, and two random runs in seven take every death for a storm.
 With that forced on, 299 scripted tests of deaths, stalls and lossy links passed, and so did 100 random runs.
 
 ## Figures

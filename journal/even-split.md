@@ -35,7 +35,7 @@ server writes 15 times a second, and does not back off.
 ## Late answers under lag
 
 27 of `cut`'s first 10,000 seeds then still failed, nearly all new UDP flows at a site whose table messages lagged.
-`tests/sim/answers_test.cc` and `split_test.cc` play these causes.
+`tests/sim/admission/answers_test.cc` and `split_test.cc` play these causes.
 
 | Cause | Change |
 |---|---|

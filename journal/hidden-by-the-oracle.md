@@ -23,6 +23,6 @@ Just after the change, 2,000 runs of each kind from seed 5000 had these runs tha
 **Left.** *Host lost* still allows a reset: the host was out of most sites' reach for over a second, which the guarantees state as a limit.
 A stall's length is still allowed on top of the second of delay, and under overlapping faults a missed deadline is only counted.
 
-**Tests.** `Checkers.AStrayCountsThoughTheGateCountsNone`, `CrowdCheckers.*`, `Checkers.AResetBetweenTwoShortVisitsIsWrong`, and the scripts of `tests/sim/known_issues_test.cc`.
+**Tests.** `Checkers.AStrayCountsThoughTheGateCountsNone`, `CrowdCheckers.*`, `Checkers.AResetBetweenTwoShortVisitsIsWrong`, and the scripts of `tests/sim/overlaps/known_issues_test.cc`.
 
 **Cost.** None in the product. The simulator checks every packet at a gate.

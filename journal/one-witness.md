@@ -55,7 +55,7 @@ witness, so `seats-move-while-dark` refused 563 in a calm, and left 36 unanswere
 
 In the simulator's seed 93609 of version 0.1.0, a returning site was seated 31 ms after a SYN came. The round waited out its patience before it began again, and on
 links of 300 ms the second one missed the deadline. A round that is under half its patience old now begins again as soon as the epoch changes. An older one may
-still win, and is left alone. In `tests/sim/new_epoch_test.cc`, 5 refusals of 200 became none.
+still win, and is left alone. In `tests/sim/connection/new_epoch_test.cc`, 5 refusals of 200 became none.
 
 A reused tuple can still be refused at a site that has just returned: 1 of 12,000 `site-loss` seeds. Its home is empty, so it needs a round at the old epoch,
 one for the wrong host, and a third. A home that named the rival even to an outdated proposal would save one. That was not tried.

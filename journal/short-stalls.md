@@ -3,7 +3,7 @@
 **Problem.** Fifty crowded virtual machines collapsed with no fault ([kestrel-whole.md](kestrel-whole.md)). A forwarder that had stalled lowered its route, the router hashed its site anew, and that stalled others.
 The floor for a stall's cost is nothing: its packets and letters wait in a socket, and are read later.
 
-**The measure.** `tests/sim/stalled_columns_test.cc` has six sites, twelve columns and 720 busy players. In 13 s, 30 stalls of 100 to 600 ms each strike a column. It freezes, or its network is held back or late, one way or both.
+**The measure.** `tests/sim/cluster/stalled_columns_test.cc` has six sites, twelve columns and 720 busy players. In 13 s, 30 stalls of 100 to 600 ms each strike a column. It freezes, or its network is held back or late, one way or both.
 The simulator has no limit on CPU, so it counts the work and cannot show the collapse itself. Each figure is from one seed.
 
 ## Routes

@@ -8,7 +8,7 @@ None misrouted a packet, stopped a stray, or reset a connection that had to surv
 
 ## What was changed
 
-Each has a test in `tests/sim/two_faults_test.cc` or `tests/fabric/probes_test.cc`, except the fifth.
+Each has a test in `tests/sim/overlaps/two_faults_test.cc` or `tests/fabric/probes_test.cc`, except the fifth.
 
 | Miss | Cause | Change | In the same drill |
 |---|---|---|---|

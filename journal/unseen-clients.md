@@ -5,7 +5,7 @@
 With [every ending resting on a proof](ending-on-proof.md), 92,000 simulated runs of ae6817b still had over a hundred wrong resets, six of them under one fault.
 Those that we traced had a true proof about the wrong span of time: the client had been served since, or its connection was younger than the outage.
 
-Any change of messages gives a seed another run, so each kind is a script in `tests/sim/unseen_clients_test.cc`. All nine fail without this change.
+Any change of messages gives a seed another run, so each kind is a script in `tests/sim/lookup/unseen_clients_test.cc`. All nine fail without this change.
 
 | Kind | Seeds | Rule |
 |---|---|---|

@@ -69,7 +69,7 @@ This was left as it is. A cure must drop a dead host's vote sooner or copy fewer
 ## Rounds at a new epoch
 
 A home now names a rival even to an outdated proposal, and a round that has heard of one is not hurried into the new epoch for the wrong host.
-In `tests/sim/new_epoch_test.cc`, 16 refusals of 48 became none. A script with a site that returns did not show the fault, so that one uses a site whose membership lags.
+In `tests/sim/connection/new_epoch_test.cc`, 16 refusals of 48 became none. A script with a site that returns did not show the fault, so that one uses a site whose membership lags.
 
 ## Emptied seats while etcd is down
 

@@ -1,7 +1,7 @@
 # The eight seeds that the batch of 20,000 left
 
 A model-labelled reading of [that batch's](twenty-thousand-seeds.md) failures, by a model that wrote none of the product. All eight fail on 3ee47cd0 too.
-We read each trace, and printed the state of the paths or of the places where the trace did not show it. Each cause but the last is now a script with a control that passes, in `tests/sim/aftermath_test.cc`.
+We read each trace, and printed the state of the paths or of the places where the trace did not show it. Each cause but the last is now a script with a control that passes, in `tests/sim/overlaps/aftermath_test.cc`.
 
 | Seed | Finding | Cause | It is |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-file(GLOB sim_tests CONFIGURE_DEPENDS *_test.cc)
+file(GLOB_RECURSE sim_tests CONFIGURE_DEPENDS *_test.cc)
 add_executable(test_sim ${sim_tests})
 target_link_libraries(test_sim PRIVATE ff_sim GTest::gtest_main)
 target_precompile_headers(test_sim PRIVATE stage.h)
