@@ -15,6 +15,7 @@ The twin of `all-forwarders-killed` ran six seeds, with 3,000 connections, 1,000
 
 So the fetch shows a gain by itself, and stays. Six other twins ran one seed each, with and without the two, and without heirs as well. Five had the same delays: `site-loss`, `udp-and-ipv6`,
 `nearest-blip`, `forwarder-churn` and `site-return-empty`. In `restart-while-dark` the bystanders' p99.9 rose from 10 to 22 ms, which is four connections, and the worst stayed at 66.
+`RouteFetchTest.AgentsListTheRoutesUnasked` only checked that a push is sent, and went with it. The tests of what clients see are unchanged.
 
 **Three messages of address proofs became one (19 lines).** `Proven`, `IsProven` and `Resent` each said or asked that a challenge had been answered. `Proof` names the subject by its hash. The exchange is the same.
 

@@ -44,17 +44,6 @@ TEST_F(RouteFetchTest, ALookupIsAnsweredByOtherForwardersThatHaveNoSeatsYet) {
   EXPECT_EQ(fabric_.forwarder(1).status().counters[Counter::kPassedToHostsSite], kFlows);
 }
 
-TEST_F(RouteFetchTest, AgentsListTheRoutesUnasked) {
-  const size_t before = fabric_.tapped.size();
-  fabric_.frozen = {1, 2, 3};
-  fabric_.restart_forwarders({1, 2, 3});
-  fabric_.run_for(20ms);
-  for (const WiredFabric::Sent& sent : std::span(fabric_.tapped).subspan(before)) {
-    if (sent.to == 1) fabric_.forwarder(1).on_datagram(sent.bytes, fabric_.now);
-  }
-  EXPECT_EQ(fabric_.forwarder(1).status().votes, kFlows);
-}
-
 TEST_F(RouteFetchTest, ALoneRestartLeavesTheAgentsAloneAndIsOnlyALastResort) {
   fabric_.restart_forwarders({1});
   EXPECT_EQ(fabric_.forwarder(1).announcement(), Announcement::kLastResort);
