@@ -89,7 +89,7 @@ Entries from before 0.5.0 use these names:
 - [Ending a connection only on a proof](ending-on-proof.md) (0.3.0)
 - [Wrong resets that a deadline forces](forced-resets.md) (0.3.0)
 - [A probe that harms nobody](harmless-probes.md) (0.3.0)
-- [Crashes in quick succession lost a dead host's deposits](heirs.md) (0.4.0), superseded by [What could be deleted from the core](smaller-core.md)
+- [Crashes in quick succession lost a dead host's deposits](heirs.md) (0.4.0)
 - [A host is not forgotten while its UDP clients send](lapsed-hosts.md) (0.5.0), superseded by [A UDP flow ends after 300 s, whatever its client does](udp-flows-end.md)
 - [Late resets that are left](late-resets-left.md) (0.4.0)
 - [The storm after a site's loss, and slow routers](lighter-storm.md) (0.5.0)
