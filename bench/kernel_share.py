@@ -71,6 +71,19 @@ def prepare(lab: Any, way: str) -> str:
     return ROUTED_ADDRESS
 
 
+def delay_handshakes(lab: Any, delay_ms: int) -> None:
+    """A virtual link is so quick that an ACK overtakes the fabric's own word of the admission. It also runs the
+    player's stack in the thread of whoever has sent the SYN-ACK."""
+    line = lab.start("router", LOAD, "delay", "--delay-ms", delay_ms)
+    lab.contained.append(line)
+    line.stdout.readline()
+    syn_acks = "u32 match ip dst 100.64.0.0/10 match ip protocol 6 0xff match u8 0x12 0x12 at 33"
+    lab.run("router", *"tc qdisc add dev sites ingress".split())
+    lab.run(
+        "router", *f"tc filter add dev sites ingress {syn_acks} action mirred egress redirect dev far".split()
+    )
+
+
 def start_server(lab: Any, way: str, words: list[object]) -> Any:
     if way == "fabric":
         return lab.start(HOST, LOAD, "serve", f"{lab.info['vip']}:7000", *words)
@@ -151,6 +164,8 @@ def cores_over(parties: dict[str, list[int]], seconds: float) -> dict[str, float
 def measure(way: str, load: str, options: argparse.Namespace) -> dict[str, dict[str, float]]:
     with tempfile.TemporaryDirectory() as folder, Lab(Path(folder), "--bgp", topology=TOPOLOGY) as lab:
         asked = prepare(lab, way)
+        if options.handshake_ms > 0:
+            delay_handshakes(lab, options.handshake_ms)
         host, survivors = lab.backend(HOST_SITE, 0), lab.info["forwarders"][LOST_SITE + 1 :]
         counts = {kind: round(count * options.scale) for kind, count in LOADS[load].items()}
         processes = ["--processes", max(round(10 * options.scale), 1)]
@@ -206,6 +221,7 @@ def main() -> None:
     parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS)
     parser.add_argument("--loads", nargs="+", choices=LOADS, default=list(LOADS))
     parser.add_argument("--restart-ms", type=int, help="kill the agent for so long, in place of the site")
+    parser.add_argument("--handshake-ms", type=int, default=10, help="how long a SYN-ACK takes to its player")
     options = parser.parse_args()
     if options.restart_ms is not None:
         options.ways = ["fabric"]

@@ -19,6 +19,7 @@
 #include "io/clock.h"
 #include "io/poller.h"
 #include "io/socket_address.h"
+#include "io/tun.h"
 
 namespace ff::bench {
 namespace {
@@ -36,6 +37,7 @@ struct Options {
   uint32_t lobby = 0;     // TCP, about a message a second, and another player after 8 s.
   uint32_t opening_s = 10;
   uint32_t seconds = 10;
+  uint32_t delay_ms = 0;
 };
 
 struct Message {
@@ -112,6 +114,22 @@ Descriptor open_socket(int kind, const Endpoint& at) {
         close(fd);
       }
     }
+  }
+}
+
+// Whatever is sent to the device `far` comes back from it so much later.
+[[noreturn]] void delay(Duration by) {
+  TunDevice device("far");
+  Poller poller;
+  poller.watch(device.fd(), 0);
+  fmt::print("ready\n");
+  fflush(stdout);
+  for (std::queue<std::pair<Time, std::vector<uint8_t>>> waiting;;) {
+    poller.wait_until(waiting.empty() ? clock_now() + 1s : waiting.front().first);
+    for (const Bytes packet : device.receive())
+      waiting.emplace(clock_now() + by, std::vector(packet.begin(), packet.end()));
+    for (; !waiting.empty() && waiting.front().first <= clock_now(); waiting.pop())
+      device.send_at_once(waiting.front().second);
   }
 }
 
@@ -297,8 +315,9 @@ int main(int count, char** words) try {
   std::string mode;
   std::string address;
   ff::bench::Options options;
-  app.add_option("mode", mode)->required()->check(CLI::IsMember({"serve", "play"}));
-  app.add_option("address", address)->required();
+  app.add_option("mode", mode)->required()->check(CLI::IsMember({"serve", "play", "delay"}));
+  app.add_option("address", address);
+  app.add_option("--delay-ms", options.delay_ms);
   app.add_option("--processes", options.processes)->check(CLI::Range(1, 256));
   app.add_option("--matches", options.matches);
   app.add_option("--presence", options.presence);
@@ -306,6 +325,7 @@ int main(int count, char** words) try {
   app.add_option("--opening-s", options.opening_s)->check(CLI::Range(1, 600));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(1, 100));
   CLI11_PARSE(app, count, words);
+  if (mode == "delay") ff::bench::delay(std::chrono::milliseconds(options.delay_ms));
   options.service = ff::Endpoint::parse(address).value();
   if (mode == "play") {
     ff::bench::play(options);

@@ -14,6 +14,7 @@
 namespace ff {
 
 class Archive;
+struct HoldNews;
 struct HoldPreview;
 
 class Agent {
@@ -52,6 +53,8 @@ class Agent {
   void set_fault(std::string_view reason);
   // Some of the servers' RSTs have been dropped on their way here.
   void on_lost_resets();
+  // From the kernel's programs. It must come before any packet that has arrived after it.
+  void on_news(std::span<const HoldNews> news, Time now);
   // The host can no longer reach this connection's server.
   void on_vanished_server(const Flow& flow);
   // Its own queues have dropped packets, or have not been empty for long.

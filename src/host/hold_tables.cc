@@ -37,6 +37,8 @@ HoldTables::HoldTables(BpfObject& programs, Inheritance& inheritance, size_t max
               .tables = programs.share<LentTables>("tables_map").data(),
               .heard = programs.share<HeardPorts>("heard_map"),
               .traffic = programs.share<TrafficCounts>("traffic_map").data()},
+      ring_(programs.map_fd("hold_news_map"),
+            [this](Bytes record) { std::memcpy(&news_.emplace_back(), record.data(), sizeof(HoldNews)); }),
       most_slots_(std::min(std::bit_ceil(2 * max_flows + kSlotChoices), kMostHoldSlots)) {
   for (const uint32_t which : {0, 1}) {
     if (inheritance.all().contains(kHoldTableNames[which]))
@@ -49,6 +51,12 @@ HoldTables::HoldTables(BpfObject& programs, Inheritance& inheritance, size_t max
   in_use_.put(0, first.map.get());
   keep(0, std::move(first));
   memory_.tables->slots[0] = static_cast<uint32_t>(memory_.slots[0].size());
+}
+
+std::span<const HoldNews> HoldTables::take_news() {
+  news_.clear();
+  ring_.read();
+  return news_;
 }
 
 void HoldTables::keep(uint32_t which, std::optional<Table> table) {

@@ -24,6 +24,8 @@ class HoldTables {
   bool is_inherited() const { return is_inherited_; }
   // A successor calls it first when it has taken over, and before it uses the memory.
   void tick(Time now);
+  // Valid until the next call.
+  std::span<const HoldNews> take_news();
   bool is_changing() const { return work_.valid(); }
 
  private:
@@ -41,6 +43,8 @@ class HoldTables {
   BpfMap<uint32_t, int> in_use_;
   HoldMemory memory_;
   const bool is_inherited_ = memory_.control->seed != 0;
+  std::vector<HoldNews> news_;
+  BpfRingReader ring_;
   const size_t most_slots_;
   std::array<std::optional<Table>, 2> tables_;
   std::future<std::optional<Table>> work_;  // On the older table's place.

@@ -351,8 +351,7 @@ std::optional<bpf::Target> HostServers::target_of(const Hold& hold) const {
   return record != nullptr && is_there(*record) ? std::optional(record->target) : std::nullopt;
 }
 
-bool HostServers::prepare(Bytes packet, FindHold find_hold) {
-  const Flow flow = parse_packet(packet, Direction::kToServer).flow;
+bool HostServers::follow(const Flow& flow, FindHold find_hold) {
   if (flow.is_tcp() && !notes_.are_in_use()) return true;
   take_learnt(find_hold);
   Hold* hold = find_hold(flow);

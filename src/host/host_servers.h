@@ -48,7 +48,11 @@ class HostServers {
   }
 
   // Before a packet for a server is given to the kernel. False if it must not be.
-  bool prepare(Bytes packet, FindHold find_hold);
+  bool prepare(Bytes packet, FindHold find_hold) {
+    return follow(parse_packet(packet, Direction::kToServer).flow, find_hold);
+  }
+  // That, or after the kernel has itself passed a client's packet that opens or closes the connection.
+  bool follow(const Flow& flow, FindHold find_hold);
   void end_batch() { listeners_.end_batch(); }
   // Gives the holds the servers that the host's NAT has chosen. False if there was no news.
   bool take_learnt(FindHold find_hold);

@@ -3,6 +3,7 @@
 // steps pass what they know to each other in a map, which holds the packet that this processor has in hand.
 #pragma once
 
+#include "fabric/offload/lent_hold.h"
 #include "fabric/replies/lent_exit.h"
 #include "kernel/host_state.h"
 #include "kernel/skb.h"
@@ -51,6 +52,7 @@ struct Hand {
   FlowKey peer;
   Target target;  // Where the host's NAT has led it.
   Packet parsed;
+  HoldNews news;
   SlotKey slot_key;
   uint32_t slot_version;
   uint32_t service;  // Of that slot's hold.

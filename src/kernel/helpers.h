@@ -35,6 +35,15 @@
   } name##_map;                                        \
   }                                                    \
   constexpr ff::bpf::Queue<Value> name { &name##_map }
+// User space reads it with no system call, whenever it looks.
+#define BPF_RING(name, Value, bytes)                   \
+  extern "C" {                                         \
+  [[gnu::section(".maps")]] struct name##_definition { \
+    int (*type)[BPF_MAP_TYPE_RINGBUF];                 \
+    int (*max_entries)[bytes];                         \
+  } name##_map;                                        \
+  }                                                    \
+  constexpr ff::bpf::Ring<Value> name { &name##_map }
 
 namespace ff::bpf {
 
@@ -63,6 +72,16 @@ struct Queue {
   // False if it is full.
   bool push(const Value& value) const {
     return call<BPF_FUNC_map_push_elem>(definition, &value, uint64_t{0}) == 0;
+  }
+
+  void* definition;
+};
+
+template <typename Value>
+struct Ring {
+  // False if it is full.
+  bool push(const Value& value) const {
+    return call<BPF_FUNC_ringbuf_output>(definition, &value, sizeof(Value), uint64_t{BPF_RB_NO_WAKEUP}) == 0;
   }
 
   void* definition;

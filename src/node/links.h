@@ -8,6 +8,7 @@
 
 #include "control/config/config.h"
 #include "fabric/base/ports.h"
+#include "fabric/offload/lent_hold.h"
 #include "io/inheritance.h"
 #include "io/network_watch.h"
 #include "wire/archive.h"
@@ -70,6 +71,8 @@ class AgentLink : public Link {
   virtual const HoldMemory* kernel_holds() const { return nullptr; }
   // At every tick, and before a successor first uses them.
   virtual void grow_kernel_holds(Time /*now*/) {}
+  // Valid until the next call.
+  virtual std::span<const HoldNews> take_news() { return {}; }
   virtual ReplyRoute reply_route(const Flow& /*flow*/) { return ReplyRoute::kFound; }
   virtual bool routes_by_player() { return false; }
   // While they do, the link has Linux check the gateway.

@@ -412,7 +412,11 @@ void Openings::on_admitted(uint64_t id, Route route) {
   if (key.flow.is_tcp() && opening->answer.repeated && node_.settings.takes(Shortcut::kLastTries))
     last_tries_.push_back(
         {key, opening->answer.isn, std::min(node_.now() + kFailureKnownWithin, opening->deadline())});
-  if (key.flow.is_tcp() && opening->admits > 1) second_copies_.begin(key, route);
+  if (key.flow.is_tcp() && opening->admits > 1) {
+    second_copies_.begin(key, route);
+  } else if (key.flow.is_tcp() && cache_.lent().in_use() && admission_.syns_look_real()) {
+    cache_.lent().lend(key.flow, route);
+  }
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);

@@ -8,6 +8,8 @@
 namespace ff {
 namespace {
 
+constexpr size_t kFewHandshakes = 4096;
+
 // A connecting client answers a probe or a challenge with a RST, which may come after its handshake has
 // ended.
 bool may_have_closed(const Hold& hold, const Packet& packet, Seconds now) {
@@ -31,7 +33,9 @@ GateDelivery::GateDelivery(const GateParts& parts, GateExpiry& expiry)
       tcp_(parts.tcp),
       ended_flows_(parts.ended_flows),
       backends_(parts.backends),
-      expiry_(expiry) {}
+      expiry_(expiry) {
+  lent_.open_holds_with(std::bind_front(&GateDelivery::open_as_answered, this));
+}
 
 void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming) {
   const Packet& packet = coming.packet;
@@ -47,23 +51,10 @@ void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets:
   HoldGuard guard(lent_, *hold);
   if (node_.rules.blocks(hold->flow)) return node_.counters.add(Counter::kDropBlocked);
   if (node_.services.have_ids() && turns_away_stranger(*hold, packet)) return;
-  tcp_.lost_resets.on_client_packet(*hold);
-  const bool was_open = hold->open();
   const bool was_connecting = hold->connecting();
-  const bool was_unconfirmed = hold->unconfirmed();
-  const uint32_t server_isn = hold->attempt_server_isn;
-  if (hold->is_confirmed_by(packet)) {
-    node_.transport.send(from.id, msg::Confirmed{packet.flow});
-    homes_.announce_resident(*hold);
-    expiry_.on_confirmed(*hold);
-  }
-  tcp_.deaf_servers.on_client_packet(*hold, packet);
-  tcp_.receipts.on_client_packet(*hold, packet);
-  const bool belongs = hold->on_client_packet(packet, to_seconds(node_.now()));
-  if (was_unconfirmed && !hold->unconfirmed()) table_.note_confirmed(*hold);
+  if (hold->lagging) catch_up_if_opened(*hold, packet, Direction::kToServer);
+  const bool belongs = follow_client(from.id, *hold, packet, node_.now());
   if (belongs) {
-    if (hold->attempt_server_isn != server_isn) homes_.announce(*hold);
-    if (was_open && !hold->open()) homes_.announce_close(*hold);
     guard.offer();
     pass(from, *hold, packet, was_connecting && hold->flow.is_tcp() && !hold->connecting());
   }
@@ -78,6 +69,63 @@ void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets:
     not_mine();
 }
 
+bool GateDelivery::follow_client(NodeId from, Hold& hold, const Packet& packet, Time at) {
+  tcp_.lost_resets.on_client_packet(hold);
+  const bool was_open = hold.open();
+  const bool was_connecting = hold.connecting();
+  const bool was_unconfirmed = hold.unconfirmed();
+  const uint32_t server_isn = hold.attempt_server_isn;
+  if (hold.is_confirmed_by(packet)) {
+    node_.transport.send(from, msg::Confirmed{packet.flow});
+    homes_.announce_resident(hold);
+    expiry_.on_confirmed(hold);
+  }
+  tcp_.deaf_servers.on_client_packet(hold, packet);
+  tcp_.receipts.on_client_packet(hold, packet);
+  const bool belongs = hold.on_client_packet(packet, to_seconds(node_.now()));
+  if (was_unconfirmed && !hold.unconfirmed()) table_.note_confirmed(hold);
+  if (!belongs) return false;
+  if (hold.attempt_server_isn != server_isn) homes_.announce(hold);
+  if (was_open && !hold.open()) homes_.announce_close(hold);
+  if (was_connecting && hold.flow.is_tcp() && !hold.connecting()) {
+    node_.counters.add(Counter::kOpened);
+    tcp_.unanswered_syns.on_handshake(hold);
+    tcp_.handshakes.on_last_ack(hold, packet, at);
+  }
+  return true;
+}
+
+void GateDelivery::open_as_answered(Hold& hold, Time at) {
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
+  const Segment last{hold.attempt_isn + 1, hold.attempt_server_next, tcp::kAck, UINT16_MAX};
+  const Bytes bytes = build_tcp(buffer, hold.flow, Direction::kToServer, last);
+  follow_client(hold.via, hold, parse_packet(bytes, Direction::kToServer), at);
+}
+
+// The news has gone with an earlier agent. A server's bare ACK shows nothing, since a half-open socket sends
+// those too.
+void GateDelivery::catch_up_if_opened(Hold& hold, const Packet& packet, Direction direction) {
+  if (packet.kind != PacketKind::kTcp || !packet.has(tcp::kAck) || packet.has(tcp::kSyn | tcp::kRst)) return;
+  if (direction == Direction::kToServer
+          ? !hold.may_have_opened(packet.seq, packet.ack)
+          : is_bare_ack(packet) || !hold.may_have_opened(packet.ack, packet.seq))
+    return;
+  open_as_answered(hold, node_.now());
+  hold.lagging = true;
+}
+
+// A hold is sealed as of its last packet, so the kernel must pass no more by then.
+void GateDelivery::on_news(const HoldNews& news) {
+  Hold* hold = table_.find(news.flow, node_.hasher.hash(news.flow));
+  if (hold == nullptr) return;
+  const HoldGuard guard(lent_, *hold);
+  if (news.direction == Direction::kToServer) tcp_.ways.on_client_packet(hold->via_site());
+  if (!hold->open() || !hold->have_both_closed()) return;
+  lent_.take_back(*hold);
+  hold->state = Hold::State::kFinished;
+  homes_.announce_close(*hold);
+}
+
 bool GateDelivery::turns_away_stranger(const Hold& hold, const Packet& packet) {
   if (!names_another_server(node_, backends_, hold.backend, packet)) return false;
   node_.notifier.hear(packet);
@@ -86,11 +134,6 @@ bool GateDelivery::turns_away_stranger(const Hold& hold, const Packet& packet) {
 }
 
 void GateDelivery::pass(const NodeInfo& from, Hold& hold, const Packet& packet, bool ends_handshake) {
-  if (ends_handshake) {
-    node_.counters.add(Counter::kOpened);
-    tcp_.unanswered_syns.on_handshake(hold);
-    tcp_.handshakes.on_last_ack(hold, packet, node_.now());
-  }
   const bool hides_loss = tcp_.shut_windows.on_client_packet(hold, packet, from);
   if (packet.kind != PacketKind::kIcmpError)
     hold.came_through(from, hides_loss ? hold.client_next : packet.seq);
@@ -200,6 +243,7 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
 bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   // A datagram changes only times, and its slot knows of the replies that are still to come.
   HoldGuard guard(lent_, hold, reply.kind == PacketKind::kUdp ? HoldGuard::kShared : HoldGuard::kAlone);
+  if (hold.lagging) catch_up_if_opened(hold, reply, Direction::kToClient);
   tcp_.deaf_servers.on_server_packet(hold, reply);
   tcp_.receipts.on_server_packet(hold, reply);
   if (tcp_.brake.holds_back(hold, reply)) return false;
@@ -212,7 +256,9 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   if (hold.client_acked != acked) hold.count_acks(1, node_.now());
   if (may_change_isns && hold.isns() != before) homes_.announce(hold);
   if (was_open && hold.finished()) homes_.announce_close(hold);
-  guard.offer();
+  // Forged SYNs must not fill the kernel's table.
+  if (!reply.has(tcp::kSyn) || table_.unconfirmed(hold.flow) < kFewHandshakes + table_.size() / 16)
+    guard.offer();
   return true;
 }
 

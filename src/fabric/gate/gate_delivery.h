@@ -21,6 +21,7 @@ class GateDelivery {
   void on_tunnelled(Bytes datagram);
   void on_ports_used(Peer& from, const msg::PortsUsed& used);
   void on_server_packet(MutableBytes bytes);
+  void on_news(const HoldNews& news);
   // True if the packet names another server than the hold's. Its client has been refused then.
   bool turns_away_stranger(const Hold& hold, const Packet& packet);
   // The hold has taken the packet.
@@ -32,6 +33,11 @@ class GateDelivery {
 
  private:
   void take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming);
+  // False if the packet, which has come `at` that time, is of no connection that the hold has had.
+  bool follow_client(NodeId from, Hold& hold, const Packet& packet, Time at);
+  // The kernel has passed its handshake's last ACK.
+  void open_as_answered(Hold& hold, Time at);
+  void catch_up_if_opened(Hold& hold, const Packet& packet, Direction direction);
   void pass(const NodeInfo& from, Hold& hold, const Packet& packet, bool ends_handshake);
   bool spares_cookie(const Hold& hold, const Packet& packet, bool ends_handshake);
   // False if the reply must not leave.

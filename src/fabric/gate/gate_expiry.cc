@@ -168,7 +168,9 @@ void GateExpiry::on_confirmed(const Hold& hold) {
 void GateExpiry::tell_if_half_open(const Hold& hold, Seconds now) {
   const bool is_so = hold.unconfirmed() && hold.connecting() && now >= hold.last_syn_at() + kHandshakeTakes;
   const size_t record = table_.record_of(hold);
-  if (is_so && !is_half_open_[record]) {
+  // An earlier agent's kernel may have opened it, and then one lost probe must not let it lapse.
+  const bool is_in_doubt = hold.lagging && now < hold.last_syn_at() + 3 * kHandshakeTakes;
+  if (is_so && (!is_half_open_[record] || is_in_doubt)) {
     if (!half_open_notices_.take(node_.now())) return;
     // A server that keeps only a SYN cookie never asks again for an ACK that was lost.
     if (hold.isns().known) node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeHalfOpen);

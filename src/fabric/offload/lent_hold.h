@@ -1,5 +1,6 @@
 // A hold as the kernel has it, and what the kernel does with it: it passes a packet that changes only
-// sequence numbers and times, and leaves any other to the gate. This file compiles for both.
+// sequence numbers and times, and leaves any other to the gate. It also passes the handshake's last ACK and
+// the FINs, and then gives the agent the news. This file compiles for both.
 #pragma once
 
 #include "fabric/tables/window.h"
@@ -13,16 +14,28 @@ namespace ff {
 struct LentHold {
   static constexpr uint32_t kNever = 0;
 
+  static constexpr uint32_t kIsOpen = 1;
+  static constexpr uint32_t kClientFin = 2;
+  static constexpr uint32_t kServerFin = 4;
+  static constexpr uint32_t kBothFins = kClientFin | kServerFin;
+  static constexpr uint32_t kOneLending = 8;
+
   struct Numbers {
+    // Those flags, and above them a count that differs with each lending. So a core that is late cannot set a
+    // flag for the slot's next hold.
+    uint32_t marks;
     uint32_t client_next;
     uint32_t client_acked;
     uint32_t server_next;
     uint32_t server_acked;
   };
 
+  // The marks are read first and moved last, so that a FIN is never seen without its number.
   Numbers read_numbers() const {
-    return {load_once(numbers.client_next), load_once(numbers.client_acked), load_once(numbers.server_next),
-            load_once(numbers.server_acked)};
+    const uint32_t marks = load_once(numbers.marks);
+    order_loads();
+    return {marks, load_once(numbers.client_next), load_once(numbers.client_acked),
+            load_once(numbers.server_next), load_once(numbers.server_acked)};
   }
 
   // Any core may do this at any time. False if another has been quicker with one of the same numbers.
@@ -33,7 +46,8 @@ struct LentHold {
     return move(numbers.server_next, from.server_next, to.server_next) &&
            move(numbers.client_next, from.client_next, to.client_next) &&
            move(numbers.server_acked, from.server_acked, to.server_acked) &&
-           move(numbers.client_acked, from.client_acked, to.client_acked);
+           move(numbers.client_acked, from.client_acked, to.client_acked) &&
+           move(numbers.marks, from.marks, to.marks);
   }
 
   // A UDP flow has this in place of its numbers.
@@ -53,7 +67,16 @@ struct LentHold {
   Numbers numbers;
   uint32_t client_stored;  // The two `next` numbers in the agent's table.
   uint32_t server_stored;
+  uint32_t opened_at_us;
 };
+
+// A hold has opened, or has come nearer to its close.
+struct HoldNews {
+  Flow flow;
+  Direction direction;
+};
+
+enum class Passage : uint8_t { kLeftToGate, kQuiet, kWithNews };
 
 // The table grows while packets pass. So there is room for two, and the agent moves the holds over one by
 // one.
@@ -70,51 +93,67 @@ inline void count_lent_ack(LentHold& hold) {
 }
 
 template <Direction kDirection>
-bool follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet) {
+bool follow_lent_packet(const LentHold& hold, LentHold::Numbers& numbers, const Packet& packet) {
+  const bool is_open = (numbers.marks & LentHold::kIsOpen) != 0;
+  if constexpr (kDirection == Direction::kToServer) {
+    if (!window::is_current(numbers, packet) || window::client_resends(numbers, packet)) return false;
+    // A server with SYN cookies may have no socket yet, and then resets the client for any later segment.
+    if (packet.seq != numbers.client_acked && load_once(hold.replied_at) == LentHold::kNever) return false;
+    // So the handshake ends only by a bare ACK with both numbers exact.
+    if (!is_open && packet.end_seq() != numbers.client_acked) return false;
+    window::follow_client(numbers, packet);
+    numbers.marks |= LentHold::kIsOpen | (packet.has(tcp::kFin) ? LentHold::kClientFin : 0);
+  } else {
+    if (!is_open || !window::fits_server(numbers, packet) || window::server_resends_acked(numbers, packet))
+      return false;
+    window::follow_server(numbers, packet);
+    numbers.marks |= packet.has(tcp::kFin) ? LentHold::kServerFin : 0;
+  }
+  return numbers.client_next - load_once(hold.client_stored) <= window::kMostLag &&
+         numbers.server_next - load_once(hold.server_stored) <= window::kMostLag;
+}
+
+template <Direction kDirection>
+Passage follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet, uint64_t now_ns) {
   constexpr int kTries = 3;
-  if ((packet.flags & (tcp::kSyn | tcp::kFin | tcp::kRst | tcp::kAck)) != tcp::kAck) return false;
-  if (packet.window_is_shut) return false;  // The nudger must know of it.
+  // The nudger must know of a shut window.
+  if ((packet.flags & (tcp::kSyn | tcp::kRst | tcp::kAck)) != tcp::kAck || packet.window_is_shut)
+    return Passage::kLeftToGate;
   for (int tries = 0; tries < kTries; ++tries) {
     const LentHold::Numbers before = hold.read_numbers();
     LentHold::Numbers after = before;
-    if constexpr (kDirection == Direction::kToServer) {
-      if (!window::is_current(before, packet) || window::client_resends(before, packet)) return false;
-      // A server with SYN cookies may have no socket yet, and then resets the client for any later segment.
-      if (packet.seq != before.client_acked && load_once(hold.replied_at) == LentHold::kNever) return false;
-      window::follow_client(after, packet);
-    } else {
-      if (!window::fits_server(before, packet) || window::server_resends_acked(before, packet)) return false;
-      window::follow_server(after, packet);
-    }
-    if (after.client_next - load_once(hold.client_stored) > window::kMostLag ||
-        after.server_next - load_once(hold.server_stored) > window::kMostLag ||
-        !hold.head.is_still(version)) {
-      return false;
-    }
+    if (!follow_lent_packet<kDirection>(hold, after, packet) || !hold.head.is_still(version)) break;
+    if (kDirection == Direction::kToServer && (before.marks & LentHold::kIsOpen) == 0)
+      store_once(hold.opened_at_us, static_cast<uint32_t>(now_ns / 1000));
     if (!hold.move_numbers(before, after)) continue;
     if (after.client_acked != before.client_acked) count_lent_ack(hold);
-    return true;
+    const bool may_have_closed = (load_once(hold.numbers.marks) & LentHold::kBothFins) == LentHold::kBothFins;
+    return after.marks != before.marks || may_have_closed ? Passage::kWithNews : Passage::kQuiet;
   }
-  return false;
+  return Passage::kLeftToGate;
 }
 
 // Whether a TCP or UDP packet may pass without the agent. `tunnel` is a client's packet's.
 template <Direction kDirection, typename Find>
-bool passes_lent_hold(SlotsControl& control, Find find, const Packet& packet, const TunnelHeader& tunnel,
-                      uint64_t now_ns) {
+Passage pass_lent_hold(SlotsControl& control, Find find, const Packet& packet, const TunnelHeader& tunnel,
+                       uint64_t now_ns) {
+  using enum Passage;
   constexpr bool kFromClient = kDirection == Direction::kToServer;
   uint32_t version = 0;
   LentHold* hold = find(SlotKey::of(packet.flow), version);
-  if (hold == nullptr) return false;
-  if (kFromClient ? load_once(hold->token) != tunnel.token : hold->takes_replies == 0) return false;
+  if (hold == nullptr) return kLeftToGate;
+  if (kFromClient ? load_once(hold->token) != tunnel.token : hold->takes_replies == 0) return kLeftToGate;
+  Passage passage = kQuiet;
   if (packet.flow.is_tcp()) {
-    if (!control.is_leased(now_ns) || !follow_lent_numbers<kDirection>(*hold, version, packet)) return false;
+    if (!control.is_leased(now_ns)) return kLeftToGate;
+    passage = follow_lent_numbers<kDirection>(*hold, version, packet, now_ns);
+    if (passage == kLeftToGate) return passage;
   } else {
     LeftAt& left_at = hold->left_at(kDirection);
     if (!control.is_leased(now_ns) || left_at.is_pending(control.handling, now_ns) ||
         (tunnel.follows_sealed && control.handling.keeps_order())) {
       left_at.set(control.handling, now_ns);
-      return false;
+      return kLeftToGate;
     }
     left_at.clear();
   }
@@ -125,7 +164,7 @@ bool passes_lent_hold(SlotsControl& control, Find find, const Packet& packet, co
     __sync_val_compare_and_swap(&seen_at, before, now);
   // An agent that takes the hold back before this gets the packet, and one that does so later gets the
   // writes.
-  return hold->head.is_still(version);
+  return hold->head.is_still(version) ? passage : kLeftToGate;
 }
 
 }  // namespace ff

@@ -1,4 +1,4 @@
-// Lends the kernel those holds that are merely open, and takes them back. Without memory it lends nothing.
+// Lends the kernel those holds that need no decision, and takes them back. Without memory it lends nothing.
 #pragma once
 
 #include <functional>
@@ -33,7 +33,7 @@ class LentHolds {
   // The kernel's table has grown, and settle() has yet to move some holds.
   bool is_moving() const { return in_use() && memory_->tables->used[memory_->tables->newer ^ 1] > 0; }
 
-  // Before a hold is read: it gets what the kernel has seen.
+  // Before a hold is read: it gets what the kernel has seen. One that is still in its handshake comes back.
   void refresh(Hold& hold) const {
     if (hold.lent) fetch(hold, false);
   }
@@ -45,7 +45,7 @@ class LentHolds {
   void take_back(Hold& hold) const {
     if (hold.lent) fetch(hold, true);
   }
-  // After either: the kernel has the hold if it is merely open, and otherwise not.
+  // After either: the kernel has the hold if it needs no decision, and otherwise not.
   void settle(Hold& hold) const {
     if (in_use()) lend_or_take_back(hold);
   }
@@ -58,6 +58,9 @@ class LentHolds {
 
   // With this, a hold that finds no free slot may take that of an idle one.
   void find_holds_with(std::function<Hold*(const Flow&)> find) { find_hold_ = std::move(find); }
+
+  // It must open the hold, whose handshake the kernel has ended at that time.
+  void open_holds_with(std::function<void(Hold&, Time)> open) { open_hold_ = std::move(open); }
 
   HeardPorts& heard_ports(NodeId from, uint16_t round);
 
@@ -85,6 +88,8 @@ class LentHolds {
   std::function<bool(HoldId)> is_wanted_ = [](HoldId /*id*/) { return false; };
   std::vector<IpAddress> withheld_;
   std::function<Hold*(const Flow&)> find_hold_ = [](const Flow& /*flow*/) { return nullptr; };
+  std::function<void(Hold&, Time)> open_hold_;
+  mutable uint32_t lendings_ = static_cast<uint32_t>(node_.now().time_since_epoch().count());
   std::optional<uint32_t> lists_;  // The node's services when their ids were shared.
   Time count_at_{};
 };

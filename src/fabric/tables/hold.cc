@@ -101,8 +101,13 @@ bool Hold::is_near_reset(const Packet& packet) const {
          between(packet.seq, client_acked - reach, client_next + reach);
 }
 
+bool Hold::may_have_opened(uint32_t client, uint32_t server) const {
+  return lagging && is_first_answered() && between(client, attempt_isn + 1, attempt_isn + kLargestWindow) &&
+         between(server, attempt_server_isn + 1, attempt_server_next + kMostLag);
+}
+
 bool Hold::disowns(const msg::Numbers& numbers) const {
-  if (!numbers.known) return false;
+  if (!numbers.known || may_have_opened(numbers.seq, numbers.ack)) return false;
   const auto [known, seq, ack] = numbers;
   if (attempt != Attempt::kNone && between(seq, attempt_isn, attempt_isn + 1)) return false;
   if (attempt == Attempt::kAnswered && between(ack, attempt_server_isn + 1, attempt_server_next))
@@ -236,8 +241,7 @@ void Hold::follow_server(const Packet& packet, Seconds now) {
 }
 
 void Hold::finish_if_both_closed() {
-  if (client_fin && server_fin && client_acked == client_next && server_acked == server_next)
-    state = State::kFinished;
+  if (have_both_closed()) state = State::kFinished;
 }
 
 }  // namespace ff

@@ -149,6 +149,8 @@ struct Hold {
   void end_if_given_up(Duration udp_timeout);
   // The kernel passed each end's last packet then.
   void on_unseen_packets(Seconds client, Seconds server);
+  // Whether these can be the ends' numbers, after a handshake that an earlier agent's kernel has ended.
+  bool may_have_opened(uint32_t client, uint32_t server) const;
 
   // Of `via`, which may have been replaced long since.
   SiteId via_site() const { return static_cast<SiteId>(via_site_high * 16 + via_site_low); }
@@ -171,6 +173,10 @@ struct Hold {
   bool unconfirmed() const { return flow.is_tcp() ? state == State::kNone : attempt != Attempt::kNone; }
   // The server may have a socket for the attempt.
   bool connecting() const { return attempt == Attempt::kSent || attempt == Attempt::kAnswered; }
+  // The tuple's first connection here awaits its handshake's last ACK.
+  bool is_first_answered() const {
+    return flow.is_tcp() && state == State::kNone && attempt == Attempt::kAnswered;
+  }
   bool has_seen_syn(uint32_t seq) const {
     return (open() && seq == isn) || (attempt != Attempt::kNone && seq == attempt_isn);
   }
@@ -201,6 +207,9 @@ struct Hold {
   // An old number, which the server answers with an ACK.
   Segment question_for_server() const {
     return {.seq = client_acked - 1, .ack = server_acked, .flags = tcp::kAck};
+  }
+  bool have_both_closed() const {
+    return client_fin && server_fin && client_acked == client_next && server_acked == server_next;
   }
   // A client that a server's RST has missed may still be open.
   bool finished() const { return state == State::kFinished; }
