@@ -78,11 +78,17 @@ void HostServers::resume(const Config& config, std::span<Hold> holds) {
   notes_.remind(flows);
 }
 
-// Such a flow's server is not noted if its only datagram waited for ARP, or by version 0.5.0. This takes long
-// on a host that tracks many flows.
+// Such a flow's server is not noted if its only datagram waited for ARP, or by version 0.5.0.
 void HostServers::bind_masqueraded(std::span<Hold> holds) {
+  std::vector<IpAddress> asked;
+  for (const Hold& hold : holds) {
+    const IpAddress& address = hold.flow.service.address;
+    if (hold.id != HoldId::kNone && std::ranges::count(asked, address) == 0 &&
+        target_of(hold) == bpf::Target{})
+      asked.push_back(address);
+  }
   absl::flat_hash_map<Flow, TrackedFlow> all;
-  tracked_.for_each_masqueraded([&](const TrackedFlow& one) { all[one.flow] = one; });
+  tracked_.for_each_masqueraded(asked, [&](const TrackedFlow& one) { all[one.flow] = one; });
   if (all.empty()) return;
   for (Hold& hold : holds) {
     const auto found = hold.id != HoldId::kNone ? all.find(hold.flow) : all.end();

@@ -111,12 +111,30 @@ std::optional<TrackedFlow> TrackedFlows::find(const Flow& flow) {
   return found;
 }
 
-void TrackedFlows::for_each_masqueraded(Visit visit) {
-  ConntrackMessage question(IPCTNL_MSG_CT_GET, NLM_F_DUMP, AF_UNSPEC);
-  question.put(CTA_STATUS, htonl(IPS_NAT_MASK));
-  ask(question.header(), [&](const TrackedFlow& one) {
-    if (one.is_masqueraded()) visit(one);
-  });
+// Linux walks its whole table for each question, but writing an entry out takes ten times as long. Its filter
+// for an IPv6 address is the wrong way round.
+void TrackedFlows::for_each_masqueraded(std::span<const IpAddress> asked, Visit visit) {
+  constexpr ptrdiff_t kMostFilters = 8;
+  constexpr uint32_t kByDestination = 1 << 1;
+  const auto list = [&](uint8_t family, const IpAddress* only) {
+    ConntrackMessage question(IPCTNL_MSG_CT_GET, NLM_F_DUMP, family);
+    question.put(CTA_STATUS, htonl(IPS_NAT_MASK));
+    if (only != nullptr) {
+      question.nest(CTA_FILTER, [&] { question.put(CTA_FILTER_ORIG_FLAGS, kByDestination); });
+      question.nest(CTA_TUPLE_ORIG, [&] {
+        question.nest(CTA_TUPLE_IP, [&] { question.put(CTA_IP_V4_DST, CTA_IP_V6_DST, *only); });
+      });
+    }
+    ask(question.header(), [&](const TrackedFlow& one) {
+      if (one.is_masqueraded()) visit(one);
+    });
+  };
+  const ptrdiff_t v4 = std::ranges::count_if(asked, &IpAddress::is_v4);
+  if (v4 < std::ssize(asked)) list(AF_INET6, nullptr);
+  if (v4 > kMostFilters) return list(AF_INET, nullptr);
+  for (const IpAddress& address : asked) {
+    if (address.is_v4()) list(AF_INET, &address);
+  }
 }
 
 void TrackedFlows::forget(const Flow& flow) {

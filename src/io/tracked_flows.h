@@ -29,14 +29,16 @@ class TrackedFlows {
 
   bool is_able() const { return is_able_; }
   std::optional<TrackedFlow> find(const Flow& flow);
-  void for_each_masqueraded(Visit visit);
+  // Of those that were sent to these addresses, and perhaps others.
+  void for_each_masqueraded(std::span<const IpAddress> asked, Visit visit);
   // The tuple's next packet meets the NAT's rules afresh.
   void forget(const Flow& flow);
   // It reaches its server with these ends again, as an established flow.
   void restore(const Flow& flow, const Flow& at_server);
 
  private:
-  int ask(const nlmsghdr& question, Visit visit = [](const TrackedFlow& /*found*/) {});
+  int ask(
+      const nlmsghdr& question, Visit visit = [](const TrackedFlow& /*found*/) {});
 
   Descriptor socket_;
   bool is_able_ = true;

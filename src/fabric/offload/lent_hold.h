@@ -1,6 +1,6 @@
-// A hold as the kernel has it, and what the kernel does with it: it passes a packet that changes only
-// sequence numbers and times, and leaves any other to the gate. It also passes the handshake's last ACK and
-// the FINs, and then gives the agent the news. This file compiles for both.
+// A hold as the kernel has it, and what the kernel does with it. It passes a packet that changes only
+// sequence numbers and times. It also passes the handshake's last ACK, the FINs and a server's RST, and then
+// gives the agent the news. It leaves any other to the gate. This file compiles for both.
 #pragma once
 
 #include "fabric/tables/window.h"
@@ -18,7 +18,8 @@ struct LentHold {
   static constexpr uint32_t kClientFin = 2;
   static constexpr uint32_t kServerFin = 4;
   static constexpr uint32_t kBothFins = kClientFin | kServerFin;
-  static constexpr uint32_t kOneLending = 8;
+  static constexpr uint32_t kIsAborted = 8;
+  static constexpr uint32_t kOneLending = 16;
 
   struct Numbers {
     // Those flags, and above them a count that differs with each lending. So a core that is late cannot set a
@@ -95,6 +96,13 @@ inline void count_lent_ack(LentHold& hold) {
 template <Direction kDirection>
 bool follow_lent_packet(const LentHold& hold, LentHold::Numbers& numbers, const Packet& packet) {
   const bool is_open = (numbers.marks & LentHold::kIsOpen) != 0;
+  if ((numbers.marks & LentHold::kIsAborted) != 0) return false;
+  if (packet.has(tcp::kRst)) {
+    // Only a socket's own. One that answers a question of the gate has no ACK.
+    numbers.marks |= LentHold::kIsAborted;
+    return kDirection == Direction::kToClient && is_open && packet.seq == numbers.server_next;
+  }
+  if (packet.window_is_shut) return false;  // The nudger must know of it.
   if constexpr (kDirection == Direction::kToServer) {
     if (!window::is_current(numbers, packet) || window::client_resends(numbers, packet)) return false;
     // A server with SYN cookies may have no socket yet, and then resets the client for any later segment.
@@ -116,9 +124,7 @@ bool follow_lent_packet(const LentHold& hold, LentHold::Numbers& numbers, const 
 template <Direction kDirection>
 Passage follow_lent_numbers(LentHold& hold, uint32_t version, const Packet& packet, uint64_t now_ns) {
   constexpr int kTries = 3;
-  // The nudger must know of a shut window.
-  if ((packet.flags & (tcp::kSyn | tcp::kRst | tcp::kAck)) != tcp::kAck || packet.window_is_shut)
-    return Passage::kLeftToGate;
+  if ((packet.flags & (tcp::kSyn | tcp::kAck)) != tcp::kAck) return Passage::kLeftToGate;
   for (int tries = 0; tries < kTries; ++tries) {
     const LentHold::Numbers before = hold.read_numbers();
     LentHold::Numbers after = before;

@@ -212,6 +212,12 @@ void Hold::follow_syn_ack(const Packet& packet, Seconds now) {
   attempt_server_isn = packet.seq;
 }
 
+void Hold::on_server_reset(Seconds now) {
+  if (!open()) return;
+  state = State::kAborted;
+  keep_until = std::max(keep_until, now + kAfterLastPacket);
+}
+
 void Hold::follow_server(const Packet& packet, Seconds now) {
   // The server resends from far back, so it discarded an ACK that we believed: a damaged or forged one.
   if (open() && !packet.payload.empty() && between(packet.ack, client_acked, client_next) &&
@@ -220,10 +226,7 @@ void Hold::follow_server(const Packet& packet, Seconds now) {
   }
   if (!fits_server(*this, packet)) return;
   if (packet.has(tcp::kRst)) {
-    if (open() && between(packet.seq, server_acked, server_next)) {
-      state = State::kAborted;
-      keep_until = std::max(keep_until, now + kAfterLastPacket);
-    }
+    if (between(packet.seq, server_acked, server_next)) on_server_reset(now);
     return;
   }
   if (state == State::kAborted) state = State::kOpen;  // The server did not take the RST.

@@ -139,6 +139,7 @@ struct Hold {
   // Whether the client is replying to the server for the first time, which a forged sender cannot do.
   bool is_confirmed_by(const Packet& packet) const;
   void on_server_packet(const Packet& packet, Seconds now);
+  void on_server_reset(Seconds now);
   // The last datagram has met a closed port, whether or not it has drawn an error. True if it is owed one.
   bool on_no_socket(Seconds now);
   // The last datagram has been answered as by a closed port.
