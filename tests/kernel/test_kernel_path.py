@@ -7,11 +7,22 @@ import re
 import select
 import socket
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from harness import TUN, Lab, assert_echoes, is_answered, processes_that_mention, read_greeting, wait_until
-from one_host import FORWARDER, HOST, both_ends, exchange, is_in_kernel, kernel_packets, one_host_lab, players
+from one_host import (
+    FORWARDER,
+    HOST,
+    both_ends,
+    exchange,
+    firewall,
+    is_in_kernel,
+    kernel_packets,
+    one_host_lab,
+    players,
+)
 from running_clock import Stopwatch
 from source_checks import at_switch
 from stalls import STRICT
@@ -135,6 +146,14 @@ def test_a_killed_agents_successor_knows_its_busy_connections(lab):
             wait_for_answer(player)
 
 
+@pytest.fixture
+def resets_for_agent(lab: Lab) -> Iterator[None]:
+    """The kernel leaves a RST without an ACK to the agent, as it does that of a hold which it has not got."""
+    with firewall(lab, HOST, "output", "tcp flags == rst | ack tcp flags set rst"):
+        yield
+
+
+@pytest.mark.usefixtures("resets_for_agent")
 def test_a_servers_reset_outlasts_its_agents_restart(lab: Lab) -> None:
     with contextlib.ExitStack() as stack:
         listener = stack.enter_context(lab.open(V6, place=HOST))
@@ -161,6 +180,7 @@ def test_a_servers_reset_outlasts_its_agents_restart(lab: Lab) -> None:
             assert closing.poll(5000)
 
 
+@pytest.mark.usefixtures("resets_for_agent")
 def test_so_does_that_of_a_connection_which_the_table_takes_for_unused(lab: Lab) -> None:
     """Only the kernel has seen its server's packets, unless a sweep has just come by."""
     with contextlib.ExitStack() as stack:
@@ -182,6 +202,7 @@ def test_so_does_that_of_a_connection_which_the_table_takes_for_unused(lab: Lab)
                 client.recv(1)
 
 
+@pytest.mark.usefixtures("resets_for_agent")
 def test_so_does_one_that_the_agents_queue_has_no_room_for(lab: Lab) -> None:
     wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is open")
     with both_ends(lab, V4) as (client, server):
