@@ -138,19 +138,15 @@ def summarise(seconds: list[Second]) -> dict[str, float]:
     }
 
 
-def kernel_share_of(lab: Any, node: Any, counters: list[str]) -> Callable[[], float]:
-    """From now until the result is called."""
+def process_rate_of(lab: Any, node: Any, counters: list[str]) -> Callable[[], float]:
+    """The packets a second that its kernel leaves to it, from now until the result is called."""
 
-    def count() -> tuple[int, int]:
+    def count() -> int:
         status = lab.status(node)["counters"]
-        return status["kernel_packets"], sum(status[name] for name in counters)
+        return int(sum(status[name] for name in counters) - status["kernel_packets"])
 
-    def share() -> float:
-        in_kernel, total = (now - then for now, then in zip(count(), before, strict=True))
-        return round(in_kernel / max(total, 1), 3)
-
-    before = count()
-    return share
+    before, began = count(), time.monotonic()
+    return lambda: round((count() - before) / (time.monotonic() - began))
 
 
 def cores_over(parties: dict[str, list[int]], seconds: float) -> dict[str, float]:
@@ -182,11 +178,11 @@ def measure(way: str, load: str, options: argparse.Namespace) -> dict[str, dict[
             parties["agent"] = processes_that_mention(host["config"])
             parties["forwarder"] = processes_that_mention(survivors[-1]["config"])
         time.sleep(loss_at - CALM_S - time.monotonic())
-        shares = {}
+        rates = {}
         if way == "fabric":
-            shares["host_in_kernel"] = kernel_share_of(lab, host, ["delivered_packets", "reply_packets"])
-            shares["forwarder_in_kernel"] = kernel_share_of(lab, survivors[-1], ["tunnelled_packets"])
-        calm_cores = cores_over(parties, CALM_S) | {name: share() for name, share in shares.items()}
+            rates["agent_packets_per_s"] = process_rate_of(lab, host, ["delivered_packets", "reply_packets"])
+            rates["forwarder_packets_per_s"] = process_rate_of(lab, survivors[-1], ["player_packets"])
+        calm_cores = cores_over(parties, CALM_S) | {name: rate() for name, rate in rates.items()}
         if options.restart_ms is not None:
             lab.do("agent_restart", site=HOST_SITE, backend=0, restart_after_ms=options.restart_ms)
         elif way == "fabric":
