@@ -1,6 +1,6 @@
 // A connection names one server from its admission to its end, and its packets reach that server or none.
 // This chooses that server, has the kernel lead each packet there, and finds the connections whose server has
-// gone. It is the packet thread's.
+// gone. It is the packet thread's. The files servers_*.cc each have one of its jobs.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -88,6 +88,8 @@ class HostServers {
     uint32_t cookie = 0;
   };
 
+  static bool is_settled(const Hold& hold);
+  bool has_udp(ServicePort port) const;
   void load();
   const ClaimedTarget* claim_on(const bpf::PortKey& port) const;
   std::optional<ServiceId> service_of(const bpf::PortKey& port) const;
@@ -142,7 +144,7 @@ class HostServers {
   FlowNotes notes_;
   OwnListeners listeners_;
   FlowMarks marks_{state_dir_ / "flow-marks"};
-  RedirectedFlows redirected_{state_dir_};
+  RedirectedFlows redirected_;
   TrackedFlows tracked_;
   TargetWatch watch_;
   bool is_loaded_ = false;

@@ -6,12 +6,15 @@
 #include <absl/container/inlined_vector.h>
 
 #include "host/flow_file.h"
+#include "io/bpf_object.h"
 
 namespace ff {
 
 class RedirectedFlows {
  public:
-  explicit RedirectedFlows(const std::filesystem::path& state_dir) : ports_(state_dir / "flow-ports") {}
+  RedirectedFlows(const std::filesystem::path& state_dir, const BpfObject& programs)
+      : ports_(state_dir / "flow-ports"),
+        in_kernel_(programs.map<bpf::FlowKey, uint32_t>("second_flows_map")) {}
 
   // seen_as() has these only once they have been met.
   void load() { ports_.load(); }
@@ -32,18 +35,24 @@ class RedirectedFlows {
   }
 
   // NAT has just led it.
-  void add(const Hold& hold, uint16_t port) {
+  void add(const Hold& hold, uint16_t port, const Endpoint& server) {
     if (port != seen_port(hold)) ports_.note(hold, port);
-    meet(hold);
+    if (port == 0 && !hold.flow.is_tcp()) in_kernel_.erase(bpf::key_of(hold.flow));
+    meet(hold, server);
   }
-  void meet(const Hold& hold) {
+  void meet(const Hold& hold, const Endpoint& server) {
     if (hold.flow.is_tcp()) return;
+    if (seen_port(hold) != 0) in_kernel_.try_put(bpf::key_of(hold.flow), server.port);
     auto& flows = flows_[client_of(hold)];
     if (std::ranges::count(flows, hold.flow) == 0) flows.push_back(hold.flow);
   }
 
   void forget_ended(absl::FunctionRef<Hold*(const Flow&)> find_hold) {
     ports_.forget_ended(find_hold);
+    for (const auto& [key, port] : in_kernel_.all()) {
+      const Hold* hold = find_hold(flow_of(key));
+      if (hold == nullptr || seen_port(*hold) == 0) in_kernel_.erase(key);
+    }
     for (auto& [client, flows] : flows_) {
       const auto ended =
           std::ranges::remove_if(flows, [&](const Flow& flow) { return find_hold(flow) == nullptr; });
@@ -55,6 +64,7 @@ class RedirectedFlows {
  private:
   FlowFile<uint32_t> ports_;
   static_assert(sizeof(FlowFile<uint32_t>::Record) == 48);
+  BpfMap<bpf::FlowKey, uint32_t> in_kernel_;
   absl::flat_hash_map<Endpoint, absl::InlinedVector<Flow, 1>> flows_;
 };
 

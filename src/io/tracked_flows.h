@@ -37,8 +37,7 @@ class TrackedFlows {
   void restore(const Flow& flow, const Flow& at_server);
 
  private:
-  int ask(
-      const nlmsghdr& question, Visit visit = [](const TrackedFlow& /*found*/) {});
+  int ask(const nlmsghdr& question, Visit visit = [](const TrackedFlow& /*found*/) {});
 
   Descriptor socket_;
   bool is_able_ = true;

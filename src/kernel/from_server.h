@@ -67,9 +67,10 @@ inline bool is_local_datagram(const Hand& hand) {
   if (has_rules_source && has_own_port) return false;
   hand.flow = {packet.destination, packet.source};
   const FlowTarget* known = flow_targets.find(hand.flow);
+  if (known != nullptr) return known->seen_port != 0 && known->target.server.port == hand.peer.end.port;
   // NAT may remember the flow for longer than a full map does.
-  if (known == nullptr) return !has_rules_source && !has_own_port && is_on_targeted_port(hand.flow);
-  return known->seen_port != 0 && known->target.server.port == hand.peer.end.port;
+  if (const uint32_t* port = second_flows.find(hand.flow)) return *port == hand.peer.end.port;
+  return !has_rules_source && !has_own_port && is_on_targeted_port(hand.flow);
 }
 
 // What a server's packet answers, with its key in `hand.peer`. Null if the packet keeps its source for now.

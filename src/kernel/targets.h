@@ -14,6 +14,10 @@ BPF_GROWING_MAP(flow_targets, ff::bpf::FlowKey, ff::bpf::FlowTarget);
 // By a container's address: the host's end of its link, which goes with it.
 BPF_MAP_WITH_FLAGS(target_links, ff::IpAddress, uint32_t, BPF_MAP_TYPE_HASH, 16 * ff::bpf::kRecent,
                    BPF_F_NO_PREALLOC);
+// Their servers' ports, for the few flows that have a `seen_port`. Unlike their notes, these are never pushed
+// out.
+BPF_MAP_WITH_FLAGS(second_flows, ff::bpf::FlowKey, uint32_t, BPF_MAP_TYPE_HASH, 16 * ff::bpf::kRecent,
+                   BPF_F_NO_PREALLOC);
 BPF_QUEUE(flow_news, ff::bpf::FlowNews, 4 * ff::bpf::kRecent);
 
 namespace ff::bpf {

@@ -142,19 +142,18 @@ def test_a_reply_that_nat_leads_back_needs_no_note(lab: Lab, family: int) -> Non
         both.talk()
 
 
-class WrongFlowError(Exception):
-    """A datagram has passed for one of the other flow."""
-
-
-@pytest.mark.xfail(strict=True, raises=WrongFlowError, reason="docs/known-issues.md")
-def test_known_issue_nor_does_one_from_a_server_at_the_second_port(lab: Lab) -> None:
-    with twins(lab, V4, own_address(lab, V4), to=1) as both:
+@pytest.mark.parametrize(
+    ("is_bound", "way", "to"),
+    [(True, "redirect to", 1), (False, "dnat to", 2)],
+    ids=["at-the-second", "new-port"],
+)
+def test_nor_does_one_that_looks_like_the_first_flows(lab: Lab, is_bound: bool, way: str, to: int) -> None:
+    with twins(lab, V4, own_address(lab, V4) if is_bound else "", way, to) as both:
         both.join()
         empty_kernel_notes(lab)
         both.client_speaks(0)
-        both.server.sendto(b"state", both.players[1])
-        if both.client.recvfrom(100)[1] != both.ends[1]:
-            raise WrongFlowError
+        both.server_speaks(1)
+        both.talk()
 
 
 def test_no_handover_goes_ahead_before_the_file_has_the_port(lab: Lab) -> None:
@@ -175,6 +174,10 @@ def test_no_handover_goes_ahead_before_the_file_has_the_port(lab: Lab) -> None:
         wait_until(file.is_file, "the file is mended", patience_s=3)
         restart_agent(lab)
         both.talk()
+
+
+class WrongFlowError(Exception):
+    """A datagram has passed for one of the other flow."""
 
 
 @pytest.mark.xfail(strict=True, raises=WrongFlowError, reason="docs/known-issues.md")
