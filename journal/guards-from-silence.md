@@ -24,6 +24,7 @@ Each rests on 440,000 to 1,100,000 connections.
 | Within 450 ms. For a far host that takes guards which begin at the site's silence, 170 ms before the suspicion. | 34 to 3. The twin's `fabric_delay_ms.p999` falls from 185 ms to between 5 and 12, since few segments need keeping back. |
 | The early SACK acknowledges nothing. With the SYN's number it opened the shut window of a client that had never written. | With the shutting at 450 ms, 71 to 18. It fits the untraced byte of the last entry, whose client had moved to its host's own site. |
 | The SACK's own number is 8 kB ahead. A server that wrote since the question had made it an old segment, which TCP ignores. | Two of the three late connections in three twins, both matches. |
+| The `Admit` says how long the votes took. The host had taken that from the ballot, but a site's clock may lag another's by their whole distance. | A host whose clock led reckoned timeouts of 1,200 ms for 850, and left its youngest clients unguarded. One twin of eight had 18 late for that. |
 | The second question is timed for a router of 200 ms, and a third follows a slower router's first move. | With routers of 250 to 350 ms and half the queues, 646 to 195. |
 | Canaries that are slow get 200 ms more, if most have answered. | Nudges for each client that lost bytes: 0.13 to 0.6 became none. |
 | A busy client is nudged until its route has moved. | Routers of 2 to 30 s, one seed of the twin: 447 late and 1 hung became 12 late, and the worst wait's p99 fell from 47 to 30 s. With a site that flaps behind routers of 2 to 8 s, 16 became 5. |

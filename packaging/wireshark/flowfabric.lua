@@ -11,7 +11,7 @@ local CONTACTS = { [0] = "direct", "relayed", "stalled", "suspect", "dead", "unh
 -- `name:type`; `name:type*` is a list.
 local MESSAGES = {
   { "Data", "hold packet:packet" },
-  { "Admit", "ingress id ballot:ballot epoch packet:packet repeated proven name:DatagramName may_be_old" },
+  { "Admit", "ingress id ballot:ballot epoch packet:packet repeated proven name:DatagramName may_be_old waited_ms" },
   { "Rejected", "flow:flow floor:ballot" },
   { "Query", "id flow:flow asker bar_ms relies_on numbers:Numbers" },
   { "Mine", "id flow:flow hold asker isns:Isns quiet" },

@@ -88,6 +88,7 @@ void Collector::admit_granted() {
     msg::Admit admit = offered.admit;
     admit.packet = offered.packet;
     admit.may_be_old = collections_[serial].may_be_old;
+    admit.waited_ms = to_ms(node_.now() - collections_[serial].began);
     node_.transport.send(offered.host, admit);
     node_.counters.add(Counter::kRoundCollected);
     offered.packet.clear();

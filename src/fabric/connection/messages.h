@@ -120,7 +120,8 @@ struct Admit {
   bool repeated;  // The client has sent its first packet before.
   bool proven;    // Its address has answered a challenge.
   DatagramName name;
-  bool may_be_old;  // As in a Grant of its round.
+  bool may_be_old;         // As in a Grant of its round.
+  uint64_t waited_ms = 0;  // For the votes. The ballot does not show that, since two sites' clocks differ.
 };
 struct Admitted {
   uint64_t id;

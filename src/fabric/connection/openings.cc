@@ -290,9 +290,10 @@ void Openings::admit(Opening& opening) {
   if (opening.key.flow.is_tcp() && !answers_.make_time_for(*host, opening.key, opening.answer) &&
       opening.admitted_to == NodeId::kNone)
     return openings_.schedule(opening, opening.answer.due);
-  node_.transport.send(*host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch,
-                                         opening.backlog.front().bytes, opening.answer.repeated,
-                                         opening.answer.proven, name_first(opening), chosen.may_be_old});
+  node_.transport.send(
+      *host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch, opening.backlog.front().bytes,
+                        opening.answer.repeated, opening.answer.proven, name_first(opening),
+                        chosen.may_be_old, to_ms(time_between(chosen.ballot, node_.clocks.ballot()))});
   await_host(opening, *host);
 }
 

@@ -17,12 +17,10 @@ class Handshakes {
 
   // For the first SYN of a connection.
   void on_admitted(const Hold& hold, const msg::Admit& admit) {
-    const Peer* ingress = node_.peers.find(admit.ingress);
-    if (ingress == nullptr) return;
-    const Duration votes = time_between(admit.ballot, node_.clocks.ballot()) - ways_.from(ingress->info.site);
     of(hold) = {.hold = hold.id,
                 .admitted_ms = ClientTimer::clock_ms(node_.now()),
-                .votes = ClientTimer::span_of(std::max(votes, Duration{}))};
+                .votes = ClientTimer::span_of(
+                    1ms * static_cast<int64_t>(std::min(admit.waited_ms, to_ms(kAnswerDue))))};
   }
 
   void on_syn_ack(const Hold& hold, const Packet& packet) {

@@ -244,6 +244,8 @@ void ShutWindows::step_toward_shutting(Guard& guard) {
 
 // A write may wait for as long as it stays shut.
 void ShutWindows::shut(Guard& guard) {
+  lent_.take_back(*guard.hold);  // The kernel may have finished its handshake.
+  mark(*guard.hold, guard.hold->timer().is_known() ? guard.hold->timer() : guard.timer, true);
   guard.step = Guard::Step::kShut;
   guard.shut_at = now();
   guard.due = now() + std::min(guard.timer.estimate().timeout + kTimerError,
