@@ -71,11 +71,27 @@ groups:
           summary: The table of {{ $labels.instance }} is {{ $value | humanizePercentage }} full.
 
       - alert: FlowfabricRefusingConnections
-        expr: sum by (cause) (rate(flowfabric_refused_connections_total{cause!="no_service"}[2m])) > 1
+        expr: >-
+          sum by (service, cause) (rate(flowfabric_refused_connections_total{cause!~"no_service|unclaimed"}[2m])) > 1
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: New connections are refused, with the cause {{ $labels.cause }}.
+          summary: New connections to {{ $labels.service }} are refused, with the cause {{ $labels.cause }}.
+
+      - alert: FlowfabricResettingConnections
+        # Anybody can cause the other resets, or they are a match's ordinary end.
+        expr: >-
+          sum by (service, cause) (rate(flowfabric_reset_connections_total{cause=~"dead|cut|host_retired|unanswered"}[5m])) > 1
+        labels: {severity: ticket}
+        annotations:
+          summary: Players of {{ $labels.service }} have been reset, with the cause {{ $labels.cause }}.
+
+      - alert: FlowfabricFewFreePorts
+        expr: max by (service) (flowfabric_free_ports) <= max by (service) (max_over_time(flowfabric_free_ports[1w])) / 10
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.service }} has only {{ $value }} ports that no host has taken."
 
       - alert: FlowfabricBackendUnhealthy
         expr: flowfabric_backend_healthy == 0 and flowfabric_backend_draining == 0

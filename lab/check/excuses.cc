@@ -83,6 +83,21 @@ std::optional<Loss> loss_behind_cut(const Story& story, const Record& record, co
   return Loss{written, sent, sent + (sent - written), Reason::kLinkCut};
 }
 
+// With a grace a connection outlasts a long outage, in which its tries drift from their planned times. One is
+// lost all the same if the record has a later one that the same outage took.
+void add_long_outage(const Story& story, const Record& record, const Tries& tries, Time sent,
+                     std::vector<Loss>& losses) {
+  if (record.grace() == Duration{} || !story.trouble) return;
+  for (const Loss& later : story.trouble->losses) {
+    const auto takes_both = [&](const Happening& fault) {
+      return fault.is_long() && fault.in_force(sent) && fault.in_force(later.sent);
+    };
+    if ((later.reason == Reason::kLinkCut || later.reason == Reason::kServerOutage) && later.sent > sent &&
+        std::ranges::any_of(record.faults(), takes_both))
+      losses.push_back({tries.first, sent, later.sent, later.reason});
+  }
+}
+
 // A frozen server sends nothing, so nothing of its own is in the record either.
 void add_pauses(const Story& story, const Record& record, std::vector<Loss>& losses) {
   for (const Happening& fault : record.faults()) {
@@ -291,6 +306,7 @@ std::optional<Reason> excuse_stall(const Story& story, const Delivery& stall, co
     hasten(unrecorded, story, record, stall, tries, deadline);
     const std::optional<Loss> cut = loss_behind_cut(story, record, tries, sent);
     if (cut && stall.is_to_server) unrecorded.push_back(*cut);
+    add_long_outage(story, record, tries, sent, unrecorded);
     return unrecorded;
   });
 

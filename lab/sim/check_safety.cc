@@ -56,9 +56,14 @@ void Safety::check_flow_has_ended(const Packet& packet, const ServerLife& server
 }
 
 void Safety::check_one_backend(const Packet& packet, const ServerLife& server) {
-  if (packet.kind == PacketKind::kUdp) check_flow_has_ended(packet, server);
   Connection* connection = history_.connection_of(packet.bytes);
+  const uint64_t named = connection != nullptr ? connection->server_id : 0;
+  if (packet.kind == PacketKind::kUdp && named == 0) check_flow_has_ended(packet, server);
   if (connection == nullptr) return;
+  if (named != 0 && named != server.id) {
+    throw Violation(Breach::kSecondBackend, fmt::format("{} was handed {}, which names another server",
+                                                        server.name, describe(packet, history_)));
+  }
   if (connection->server == nullptr) connection->server = &server;
   if (connection->server != &server) {
     throw Violation(Breach::kSecondBackend,
@@ -139,7 +144,8 @@ void Safety::check_gate(size_t host, const std::string& name, const std::vector<
   bool found = false;
   for (const Buffer& packet : packets) {
     const Connection* connection = history_.connection_of(packet);
-    if (connection == nullptr) continue;
+    // Only its tuple's last gate can tell that a client has changed servers.
+    if (connection == nullptr || connection->server_id != 0) continue;
     // A UDP flow's first packet may come by its tuple's old route, and that server is then its own.
     if (connection->server == nullptr ? !has_counted : connection->server->host == host) continue;
     if (connection->ended || (!has_counted && connection->server->died)) {

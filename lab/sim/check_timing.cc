@@ -71,7 +71,7 @@ void check_calm(const World& world, const Connection& connection, const Incident
   const bool calm = connection.ended.value_or(now) < std::min(incident.at, incident.lag_from) ||
                     connection.first_sent > over + kAftermath;
   const bool refused = connection.ended && connection.end == End::kRefused;
-  if (refused && calm && !stuck.contains(connection.flow) &&
+  if (refused && calm && !world.history.has_lost(connection.server_id) && !stuck.contains(connection.flow) &&
       !world.outages.some_host_lacked_exits({connection.first_sent - kAftermath, *connection.ended})) {
     throw Violation(Breach::kCalmRefusal, fmt::format("{} was refused in a calm", connection.name()));
   }

@@ -64,7 +64,9 @@ class GameServer::Session final : public TcpEnd::Owner {
 };
 
 GameServer::GameServer(World& world, ServerLife life, Output output)
-    : world_(world), life_(std::move(life)), output_(std::move(output)) {}
+    : world_(world), life_(std::move(life)), output_(std::move(output)) {
+  world.history.note_server(life_);
+}
 
 GameServer::~GameServer() = default;
 

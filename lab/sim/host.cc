@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fabric/base/server_ids.h"
 #include "fabric/tables/replay_marks.h"
 #include "lab/sim/eavesdrop.h"
 #include "wire/archive.h"
@@ -179,9 +180,12 @@ void Host::send_to_server(uint16_t backend, Bytes packet) {
 void Host::start_servers() {
   const auto to_agent = [this](Buffer packet) { receive_from_server(std::move(packet)); };
   for (const BackendRecord& backend : backends_) {
-    ServerLife life{.name = fmt::format("{}#{}/{}", name(), fmt::underlying(node_.id), backend.name),
-                    .site = node_.site,
-                    .host = index_};
+    ServerLife life{
+        .name = fmt::format("{}#{}/{}", name(), fmt::underlying(node_.id), backend.name),
+        .site = node_.site,
+        .host = index_,
+        .id = server_id(settings(), settings().services.front().id_place, node_.id, servers_.size())
+                  .value_or(0)};
     servers_.push_back(&every_server_.emplace_back(world_, std::move(life), to_agent));
   }
 }

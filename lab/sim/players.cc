@@ -1,5 +1,6 @@
 #include "lab/sim/players.h"
 
+#include "fabric/base/server_ids.h"
 #include "lab/sim/sending.h"
 
 namespace ff::lab::sim {
@@ -39,7 +40,8 @@ void Players::close_all() {
 
 std::vector<Client*> Players::connect_again() {
   std::vector<Client*> made;
-  for (const Player& player : players_) {
+  for (Player& player : players_) {
+    if (player.server_id != 0) player.server_id = find_a_match().value_or(0);
     made.push_back(&connect(player, [] {}));
     made.back()->start(1s);
   }
@@ -55,8 +57,8 @@ std::vector<Client*> Players::connect_newcomers(size_t count, std::optional<Dura
   return made;
 }
 
-void Players::reconnect(const Connection& ended) {
-  connect({ended.flow, ended.nearest_site, ended.access_delay}, [] {}).start(1s);
+void Players::reconnect(const Connection& ended, uint64_t server_id) {
+  connect({ended.flow, ended.nearest_site, ended.access_delay, server_id}, [] {}).start(1s);
 }
 
 void Players::send_forged(SiteId site, uint8_t flags) {
@@ -92,11 +94,30 @@ Flow Players::new_flow(const IpAddress& client) {
           .protocol = world_.random(Chance::kPlayers).chance(traffic_.udp) ? Protocol::kUdp : Protocol::kTcp};
 }
 
+// As a matchmaker would, from the hosts that etcd lists.
+std::optional<uint64_t> Players::find_a_match() {
+  Random& random = world_.random(Chance::kPlayers);
+  std::vector<NodeId> hosts;
+  for (const SiteMembers& site : world_.etcd.latest().sites) {
+    for (const HostRecord& host : *site.hosts) hosts.push_back(host.node.id);
+  }
+  if (hosts.empty()) return std::nullopt;
+  const Settings& settings = world_.plan.settings;
+  return server_id(settings, settings.services.front().id_place, random.pick(hosts),
+                   random.below(world_.plan.backends_per_host));
+}
+
 void Players::play(size_t index) {
   if (settled_) return;
   Random& random = world_.random(Chance::kPlayers);
   Player& player = players_[index];
-  if (!random.chance(traffic_.reuse)) player.flow = new_flow(player.flow.client.address);
+  if (!random.chance(traffic_.reuse)) {
+    player.flow = new_flow(player.flow.client.address);
+    player.server_id = 0;
+  }
+  // Once a tuple has named a server, it always does.
+  if (world_.plan.has_ids() && !player.flow.is_tcp() && (player.server_id != 0 || random.chance(0.6)))
+    player.server_id = find_a_match().value_or(player.server_id);
   Client& client = connect(player, [this, index] {
     world_.timeline.after(world_.random(Chance::kPlayers).any_scale(20ms, traffic_.longest_rest),
                           [this, index] { play(index); });
@@ -121,6 +142,7 @@ Client& Players::connect(const Player& player, Action ended) {
                                                .nearest_site = player.site,
                                                .access_delay = player.access_delay,
                                                .first_sent = world_.now()});
+  connection.server_id = player.server_id;
   if (const auto port = ports_.find(player.flow); port != ports_.end()) {
     connection.previous = &port->second.client->connection();
   }

@@ -17,7 +17,8 @@ class Players {
   // A well-behaved connection from each player's last 5-tuple, or else from new ones.
   std::vector<Client*> connect_again();
   std::vector<Client*> connect_newcomers(size_t count, std::optional<Duration> write_gap = 1s);
-  void reconnect(const Connection& ended);
+  // With `server_id`, its datagrams name that server.
+  void reconnect(const Connection& ended, uint64_t server_id = 0);
   // A SYN, an ACK or, with no flags, a datagram of no connection, from an address that never answers.
   void send_forged(SiteId site, uint8_t flags);
   // Runs `action` when the next connection begins, unless the players have settled by then.
@@ -30,6 +31,7 @@ class Players {
     Flow flow;
     SiteId site = 0;
     Duration access_delay{};
+    uint64_t server_id = 0;
   };
   struct Port {
     Client* client = nullptr;
@@ -38,6 +40,7 @@ class Players {
 
   Player new_player();
   Flow new_flow(const IpAddress& client);
+  std::optional<uint64_t> find_a_match();
   void play(size_t index);
   Client& connect(const Player& player, Action ended);
   void send(const Connection& connection, Bytes packet);

@@ -11,7 +11,7 @@ local CONTACTS = { [0] = "direct", "relayed", "stalled", "suspect", "dead", "unh
 -- `name:type`; `name:type*` is a list.
 local MESSAGES = {
   { "Data", "hold packet:packet" },
-  { "Admit", "ingress id ballot:ballot epoch packet:packet repeated proven name:DatagramName may_be_old waited_ms" },
+  { "Admit", "ingress id ballot:ballot epoch packet:packet repeated proven name:DatagramName may_be_old waited_ms formers" },
   { "Rejected", "flow:flow floor:ballot" },
   { "Query", "id flow:flow asker bar_ms relies_on numbers:Numbers" },
   { "Mine", "id flow:flow hold asker isns:Isns quiet" },
@@ -22,7 +22,7 @@ local MESSAGES = {
   { "Introduce", "node:NodeInfo lives" },
   { "Offer", "id runner round host ballot:ballot epoch panel stamp packet:packet repeated proven name:DatagramName" },
   { "Moved", "ingress received:ballot host packet:packet name:DatagramName is_copy id" },
-  { "Open", "id flow:flow isn persist named" },
+  { "Open", "id flow:flow isn persist named takes_over" },
   { "Chosen", "id host ballot:ballot epoch may_be_old" },
   { "Refused", "id why" },
   { "Propose", "id:proposal flow:flow host ballot:ballot isn epoch collectors overrides claims" },
@@ -113,6 +113,8 @@ local MESSAGES = {
   { "Receipt", "flush is_answer" },
   { "GetSilentHosts", "" },
   { "SilentHost", "host trouble_ms" },
+  { "Stranger", "hold packet:packet name:DatagramName formers may_be_late" },
+  { "Left", "flow:flow hold ballot:ballot" },
 }
 -- Numbers of these types are written against the last one of the same type.
 local SERIES = { ballot = true, proposal = true, grant = true, vouch = true }
@@ -129,7 +131,7 @@ local STRUCTS = {
   Listing = "first last",
   NodeInfo = "id site address:endpoint wan_address:endpoint",
   Numbers = "known seq ack",
-  Open = "id flow:flow isn persist named",
+  Open = "id flow:flow isn persist named takes_over",
   Page = "id shard first last entries:Listed* cover:Cover",
   PortCounts = "low high",
   Route = "host hold",

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control/admin/admin.h"
+#include "control/admin/flow_log.h"
 #include "control/claim_book.h"
 #include "control/health_check.h"
 #include "control/kubernetes/pod_claims.h"
@@ -259,6 +260,8 @@ struct ControlPlane::Parts {
   template <typename Machine>
   void answer(const Machine& machine, const std::function<json(const Flow&)>& flow,
               const std::function<HostSample()>& sample = {}) {
+    const std::array endings{&machine.resets(), &machine.refusals(), &past.resets, &past.refusals};
+    flow_log.collect(endings, config_in_force, view.membership);
     if (!admin) return;
     admin->answer({.status =
                        [&] {
@@ -270,12 +273,12 @@ struct ControlPlane::Parts {
                        },
                    .control =
                        [this] {
-                         return ControlStatus{config_in_force,     view,          applied->reload_refusal,
-                                              applied->healthy,    claimed().all, in_force,
-                                              applied->is_cordoned};
+                         return ControlStatus{
+                             config_in_force, view,     applied->reload_refusal, applied->healthy,
+                             claimed().all,   in_force, applied->is_cordoned,    flow_log.left_out()};
                        },
                    .flow = flow,
-                   .endings = {&machine.resets(), &machine.refusals(), &past.resets, &past.refusals},
+                   .endings = {endings.begin(), endings.end()},
                    .sample = sample});
   }
 
@@ -312,6 +315,7 @@ struct ControlPlane::Parts {
   Announcement in_force = Announcement::kWithdrawn;
 
   Registry registry;
+  FlowLog flow_log{wake};
   std::optional<Admin> admin;
   std::optional<ClaimBook> claims;  // The background thread's.
   std::optional<kubernetes::PodClaims> pods;
@@ -321,6 +325,8 @@ void ControlPlane::Past::add(const Agent& agent) {
   counters.add(agent.status().counters);
   for (const Ending& ending : agent.resets().entries()) resets.add(ending);
   for (const Ending& ending : agent.refusals().entries()) refusals.add(ending);
+  resets.leave_unread(agent.resets().unread());
+  refusals.leave_unread(agent.refusals().unread());
 }
 
 ControlPlane::ControlPlane(const Config& config, std::optional<NodeId> kept, std::function<void()> wake,

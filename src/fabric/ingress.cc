@@ -123,6 +123,7 @@ bool Ingress::is_policed(const Packet& packet) {
   const Policed verdict = node_.rules.judge(packet, node_.now());
   if (verdict == Policed::kNo) return false;
   node_.counters.add(verdict == Policed::kBlocked ? Counter::kDropBlocked : Counter::kDropLimited);
+  if (verdict == Policed::kLimited) node_.notifier.note_limited(packet.flow);
   return true;
 }
 
@@ -157,6 +158,19 @@ void Ingress::on_returned(Peer& from, const msg::Returned& returned) {
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, node_.now() - age, returned.name))
     return;
   lookups_.on_returned(from, key, packet, node_.now() - age, returned);
+}
+
+void Ingress::on_stranger(const Peer& host, const msg::Stranger& stranger) {
+  const Packet packet = parse_packet(stranger.packet, Direction::kToServer);
+  if (packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
+  const Key key = node_.hasher.key(packet.flow);
+  const Route former{host.info.id, stranger.hold};
+  if (const CachedRoute* cached = cache_.find(key); cached != nullptr && cached->route() != former)
+    return node_.tunnel(cached->route(), packet.bytes, stranger.name);
+  node_.notifier.hear(packet);
+  Backlog backlog;
+  if (backlog.keep(node_, budget_, packet.bytes, node_.now(), stranger.name))
+    openings_.take_over(key, std::move(backlog), {former, stranger.formers, stranger.may_be_late});
 }
 
 void Ingress::refuse_unserved(const Packet& packet) {

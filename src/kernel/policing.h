@@ -22,6 +22,13 @@ BPF_MAP(rate_buckets, uint32_t, RateBuckets, BPF_MAP_TYPE_ARRAY, RateBuckets::kR
   if ((version & 1) == 0 || load_once(lent.version) != version) return false;
   LentRules::Drops& drops = lent.drops[call<BPF_FUNC_get_smp_processor_id, uint32_t>() % lent.drops.size()];
   __sync_fetch_and_add(verdict == Policed::kBlocked ? &drops.blocked : &drops.limited, 1);
+  SlotKey& sample = lent.limited[(now_ns >> 6) % lent.limited.size()];
+  if (verdict == Policed::kLimited && load_once(sample.protocol) == 0) {
+    sample.words = key.words;
+    sample.ports = key.ports;
+    order_stores();
+    store_once(sample.protocol, key.protocol);
+  }
   return true;
 }
 

@@ -63,6 +63,15 @@ struct SlotKey {
     return key;
   }
 
+  Flow flow() const {
+    Flow flow{{{}, static_cast<uint16_t>(ports)},
+              {{}, static_cast<uint16_t>(ports >> 16)},
+              static_cast<Protocol>(protocol)};
+    __builtin_memcpy(flow.client.address.bytes.data(), words.data(), sizeof(IpAddress));
+    __builtin_memcpy(flow.service.address.bytes.data(), &words[2], sizeof(IpAddress));
+    return flow;
+  }
+
   // Tuples that collide only stay in user space, so this need not be strong.
   uint32_t hash(uint64_t seed) const { return static_cast<uint32_t>(wide_hash(seed)); }
   uint64_t wide_hash(uint64_t seed) const {

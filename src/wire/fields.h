@@ -72,7 +72,8 @@ enum class Refusal : uint8_t {
   kBusy,
   kTimeout,
   kLimited,
-  kBlocked
+  kBlocked,
+  kUnclaimed,
 };
 
 }  // namespace msg

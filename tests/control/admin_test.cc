@@ -124,7 +124,11 @@ TEST_F(AdminTest, AnEndingNamesItsHostEvenAfterThatIsRetired) {
   EXPECT_EQ(endings[0]["host"], "s2/h7");
   EXPECT_GE(endings[0]["age_ms"], 60'000);
   EXPECT_EQ(json::parse(fetch("/endings?client=192.0.2.1"))["endings"].size(), 101);
-  EXPECT_THAT(fetch("/endings?client=someone"), HasSubstr("400"));
+  EXPECT_EQ(json::parse(fetch("/endings?client=192.0.2.2/31&service=198.51.100.1:443"))["endings"].size(), 1);
+  EXPECT_EQ(json::parse(fetch("/endings?service=198.51.100.1"))["endings"].size(), 102);
+  EXPECT_EQ(json::parse(fetch("/endings?service=198.51.100.1:80"))["endings"].size(), 0);
+  for (const char* bad : {"/endings?client=someone", "/endings?service=game", "/endings"})
+    EXPECT_THAT(fetch(bad), HasSubstr("400"));
 }
 
 TEST_F(AdminTest, ChangesAndForeignNamesNeedTheToken) {

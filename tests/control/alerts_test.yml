@@ -15,6 +15,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, site: b}
             exp_annotations: {summary: The fabric cannot lose site b. `flowfabric status` says why.}
+  # Strangers knock throughout. Then the ports run out, a host dies, and newcomers find no server.
+  - interval: 1m
+    input_series:
+      - {series: 'flowfabric_refused_connections_total{service="game", cause="unclaimed"}', values: 0+6000x20}
+      - {series: 'flowfabric_refused_connections_total{service="game", cause="no_backend"}', values: 0x9 0+600x10}
+      - {series: 'flowfabric_reset_connections_total{service="game", cause="released"}', values: 0+6000x20}
+      - {series: 'flowfabric_reset_connections_total{service="game", cause="dead"}', values: 0x15 900x5}
+      - {series: 'flowfabric_free_ports{service="game"}', values: 1000 500x8 40x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: FlowfabricRefusingConnections}
+      - {eval_time: 9m, alertname: FlowfabricResettingConnections}
+      - {eval_time: 9m, alertname: FlowfabricFewFreePorts}
+      - eval_time: 18m
+        alertname: FlowfabricRefusingConnections
+        exp_alerts:
+          - exp_labels: {severity: page, service: game, cause: no_backend}
+            exp_annotations: {summary: "New connections to game are refused, with the cause no_backend."}
+      - eval_time: 18m
+        alertname: FlowfabricResettingConnections
+        exp_alerts:
+          - exp_labels: {severity: ticket, service: game, cause: dead}
+            exp_annotations: {summary: "Players of game have been reset, with the cause dead."}
+      - eval_time: 18m
+        alertname: FlowfabricFewFreePorts
+        exp_alerts:
+          - exp_labels: {severity: ticket, service: game}
+            exp_annotations: {summary: game has only 40 ports that no host has taken.}
   # A panel is short of votes, though most sites live.
   - interval: 1m
     input_series:

@@ -44,7 +44,7 @@ def assert_goes_on(fabric: Fabric, port: int) -> None:
 
 
 def has_ended_one_flow(fabric: Fabric) -> bool:
-    return bool(re.search(r'reset_connections\w*\{[^}]*"gone"[^}]*\} 1\n', fabric.get(EAST, "/metrics")))
+    return bool(re.search(r'reset_connections\w*\{[^}]*"released"[^}]*\} 1\n', fabric.get(EAST, "/metrics")))
 
 
 @pytest.mark.parametrize("weight", [100, 0])

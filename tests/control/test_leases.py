@@ -51,11 +51,13 @@ def test_only_a_port_with_a_server_takes_players(files: Fabric, monkeypatch: pyt
     listed = states(fabric)
     assert listed.pop(port) == "claimed"
     assert set(listed.values()) == {"spare"}
+    free = f'flowfabric_free_ports{{service="game"}} {999 - len(listed)}\n'
+    eventually(lambda: free in fabric.get("west-forwarder", "/metrics"))
     unleased = min(set(range(20000, 21000)) - {port, *listed})
     for other in (min(listed), unleased):
         aim_at(monkeypatch, other)
         assert not reaches_a_server(fabric, 5000)
-    eventually(lambda: fabric.run("why", "192.0.2.9:5000").count("refused") >= 2)
+    eventually(lambda: fabric.run("why", "192.0.2.9:5000").count("(unclaimed)") >= 2)
     aim_at(monkeypatch, port)
     assert {fabric.play(player)[0] for player in range(5000, 5020)} == {"east"}
     on(fabric, EAST, "release", "any", "--owner", "match")

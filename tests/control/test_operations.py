@@ -299,6 +299,7 @@ def test_metrics_and_alerts_pass_promtool(fabric):
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     subprocess.run(["promtool", "test", "rules", ROOT / "tests/control/alerts_test.yml"], check=True)
     exported = set(re.findall(r"^flowfabric_\w+", "".join(metrics), re.MULTILINE))
+    exported.add("flowfabric_free_ports")  # It takes a service with claimed ports: see test_leases.py.
     for file in ("packaging/alerts.yml", "docs/reference/metrics.md"):
         assert set(re.findall(r"flowfabric_\w+", (ROOT / file).read_text())) <= exported
 

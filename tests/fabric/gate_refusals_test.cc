@@ -34,7 +34,7 @@ TEST(AGatesRefusal, ForWantOfAServerCountsOnceAndByItsCause) {
       fabric.agent(host)->services().set(services, {});
     }
     EXPECT_EQ(try_ports(fabric, protocol), kTries);
-    EXPECT_EQ(fabric.count(Counter::kRefusedNoBackend), kTries);
+    EXPECT_EQ(fabric.count(Counter::kRefusedUnclaimed), kTries);
     EXPECT_EQ(fabric.count("refused_connections"), kTries);
   }
 }

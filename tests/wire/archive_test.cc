@@ -45,7 +45,8 @@ TEST(Archive, APartWithOtherFieldsIsRefused) {
 
 TEST(Archive, CountersOfAnotherReleaseAreFoundByName) {
   Names names{{"reset_connections", "dead"}, {"no_longer_counted", ""}, {"player_packets", ""}};
-  std::array<uint64_t, 3> values{3, 4, 5};
+  using ByService = std::map<ServiceId, uint64_t>;
+  std::array<std::pair<uint64_t, ByService>, 3> values{{{3, {{7, 2}}}, {4, {{7, 4}}}, {5, {}}}};
   Archive saving;
   saving(names, values);
 
@@ -54,9 +55,11 @@ TEST(Archive, CountersOfAnotherReleaseAreFoundByName) {
   loading(counters);
   loading.expect_end();
   Counters expected;
-  expected.add(Counter::kResetDead, 3);
+  expected.add(Counter::kResetDead);
+  expected.add(ServiceId{7}, Counter::kResetDead, 2);
   expected.add(Counter::kPlayerPackets, 5);
   EXPECT_EQ(counters.values, expected.values);
+  EXPECT_EQ(counters.by_service, expected.by_service);
 }
 
 TEST(Archive, AnEndingKeepsItsCauseInAnotherReleaseOrIsLeftOut) {

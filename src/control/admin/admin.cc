@@ -4,6 +4,8 @@
 #include "control/admin/own_verdicts.h"
 #include "control/admin/status_page.h"
 #include "control/claim_request.h"
+#include "control/operate/admin_client.h"
+#include "control/registry/mirror.h"
 #include "io/clock.h"
 
 namespace ff {
@@ -43,6 +45,24 @@ AdminResponse server_id_response(const json& status, const std::string& name,
   if (ids.size() == 1) return json_response({{"id", *ids.begin()}});
   return {400, ids.empty() ? "no such backend of this host has an id; see its service's affinity\n"
                            : "several backends of this host have ids; name one with ?backend=NAME\n"};
+}
+
+json targets_json(const Config& config, const CopyReport& copy) {
+  Mirror mirror(config, {.revision = copy.revision, .entries = copy.entries});
+  const std::shared_ptr<const Membership> membership = mirror.snapshot();
+  json targets = json::array();
+  const auto add = [&](const auto& record, const auto& name) {
+    json admins = json::array();
+    if (const auto admin = admin_seen_from(config.node.site, mirror.admin_of(record), record.node))
+      admins.push_back(admin->to_string());
+    const std::string node = fmt::format("{}/{}", membership->site_record.names[record.node.site], name);
+    targets.push_back({{"targets", admins}, {"labels", {{"__meta_flowfabric_node", node}}}});
+  };
+  for (const SiteMembers& site : membership->sites) {
+    for (const ForwarderRecord& forwarder : *site.forwarders) add(forwarder, forwarder.number);
+    for (const HostRecord& host : *site.hosts) add(host, host.name);
+  }
+  return targets;
 }
 
 }  // namespace
@@ -136,16 +156,20 @@ void Admin::serve_flow(const AdminRequest& request, AdminServer::Reply reply) {
 }
 
 void Admin::serve_endings(const AdminRequest& request, AdminServer::Reply reply) {
-  const std::optional<Endpoint> client = parse_client(std::map(request.query)["client"]);
-  if (!client) return reply({400, "Expected /endings?client=ADDRESS[:PORT]\n"});
-  ask([this, client = *client, reply = std::move(reply)](const Inspector& inspector) {
+  auto query = request.query;
+  const std::optional<Ends> clients = Ends::parse(query["client"]);
+  const std::optional<Ends> services = Ends::parse(query["service"]);
+  if (!clients || !services || (query["client"].empty() && query["service"].empty()))
+    return reply({400,
+                  "Expected /endings?client=WHO&service=WHO, with at least one ADDRESS, ADDRESS:PORT or "
+                  "NETWORK/BITS\n"});
+  ask([this, clients, services, reply = std::move(reply)](const Inspector& inspector) {
     std::vector<Ending> found;
-    for (const EndingLog* log : inspector.endings) find_endings(*log, client, found);
-    background_.post(
-        [this, reply, found = std::move(found), membership = inspector.control().registry.membership] {
-          host_names_.observe(membership);
-          reply(json_response(endings_json(found, host_names_, clock_now())));
-        });
+    for (const EndingLog* log : inspector.endings) find_endings(*log, *clients, *services, found);
+    background_.post([this, reply, found = std::move(found), control = inspector.control()] {
+      host_names_.observe(control.registry.membership);
+      reply(json_response(endings_json(found, host_names_, control.config->settings.services, clock_now())));
+    });
   });
 }
 
@@ -158,6 +182,17 @@ void Admin::serve_server_id(const AdminRequest& request, AdminServer::Reply repl
     }
     with_status([reply, hidden, name = std::map(request.query)["backend"]](const json& status) {
       reply(server_id_response(status, name, hidden));
+    });
+  });
+}
+
+// In the form of Prometheus's HTTP discovery. It works without etcd, from the forwarder's own copy.
+void Admin::serve_targets(AdminServer::Reply reply) {
+  ask([this, reply = std::move(reply)](const Inspector& inspector) {
+    background_.post([this, reply, config = inspector.control().config] {
+      const CopyReport copy = copy_(/*with_entries=*/true);
+      if (copy.entries.empty()) return reply({503, "This forwarder has yet to read etcd.\n"});
+      reply(json_response(targets_json(*config, copy)));
     });
   });
 }
@@ -183,6 +218,8 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
     serve_busiest(std::move(reply));
   } else if (request.path == "/server-id" && claims_) {
     serve_server_id(request, std::move(reply));
+  } else if (request.path == "/targets" && !claims_ && copy_) {
+    serve_targets(std::move(reply));
   } else if (request.path == "/endings") {
     serve_endings(request, std::move(reply));
   } else if ((request.is_about_claims() || request.path == "/claims") && claims_) {
@@ -196,7 +233,7 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   } else {
     reply({404,
            "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload and "
-           "/handover; an "
+           "/handover; a forwarder's also GET /targets; an "
            "agent's also GET /busiest, /claims and /server-id, and POST /claim and /release.\n"});
   }
 }

@@ -44,6 +44,7 @@ class Admin {
   void serve_flow(const AdminRequest& request, AdminServer::Reply reply);
   void serve_endings(const AdminRequest& request, AdminServer::Reply reply);
   void serve_server_id(const AdminRequest& request, AdminServer::Reply reply);
+  void serve_targets(AdminServer::Reply reply);
   void serve_busiest(AdminServer::Reply reply);
   void serve_reload(const AdminRequest& request, const AdminServer::Reply& reply);
   void look_for_events();

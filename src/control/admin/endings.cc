@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/prefix.h"
+
 namespace ff {
 namespace {
 
@@ -16,18 +18,19 @@ const HostRecord* find_host(const std::vector<HostRecord>& hosts, NodeId id) {
 
 }  // namespace
 
-std::optional<Endpoint> parse_client(std::string_view text) {
-  if (const std::optional<IpAddress> address = IpAddress::parse(text)) return Endpoint{*address, 0};
-  return Endpoint::parse(text);
+std::optional<Ends> Ends::parse(std::string_view text) {
+  if (const std::optional<Prefix> network = text.empty() ? Prefix::everything(false) : Prefix::parse(text))
+    return Ends{network->address, network->last()};
+  const std::optional<Endpoint> one = Endpoint::parse(text);
+  return one ? std::optional(Ends{one->address, one->address, one->port}) : std::nullopt;
 }
 
-void find_endings(const EndingLog& log, const Endpoint& client, std::vector<Ending>& found) {
+void find_endings(const EndingLog& log, const Ends& clients, const Ends& services,
+                  std::vector<Ending>& found) {
   const size_t limit = found.size() + kMostEndings;
   for (auto ending = log.entries().rbegin(); ending != log.entries().rend() && found.size() < limit;
        ++ending) {
-    const Endpoint& its = ending->flow.client;
-    if (its.address == client.address && (client.port == 0 || its.port == client.port))
-      found.push_back(*ending);
+    if (clients.has(ending->flow.client) && services.has(ending->flow.service)) found.push_back(*ending);
   }
 }
 
@@ -56,11 +59,15 @@ std::string HostNames::name_of(NodeId host) const {
   return found == retired_.end() ? "" : found->second;
 }
 
-nlohmann::json endings_json(const std::vector<Ending>& endings, const HostNames& names, Time now) {
+nlohmann::json endings_json(const std::vector<Ending>& endings, const HostNames& names,
+                            const std::vector<Service>& services, Time now) {
   nlohmann::json rows = nlohmann::json::array();
   for (const Ending& ending : endings) {
     const auto [family, cause] = name_of(ending);
+    const std::optional<ServiceId> service = find_service(services, ending.flow);
     rows.push_back({{"age_ms", (now - ending.at) / 1ms},
+                    {"lasted_ms", (ending.last_told_at - ending.at) / 1ms},
+                    {"service_name", service ? services[*service].name : ""},
                     {"protocol", protocol_name(ending.flow.protocol)},
                     {"client", ending.flow.client.to_string()},
                     {"service", ending.flow.service.to_string()},
@@ -69,6 +76,11 @@ nlohmann::json endings_json(const std::vector<Ending>& endings, const HostNames&
                     {"host", names.name_of(ending.host)}});
   }
   return {{"endings", rows}};
+}
+
+void date_ending(nlohmann::json& row, absl::Time now) {
+  const absl::Time at = now - absl::Milliseconds(row["age_ms"].get<int64_t>());
+  row["time"] = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", at, absl::UTCTimeZone());
 }
 
 }  // namespace ff

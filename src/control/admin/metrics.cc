@@ -65,8 +65,21 @@ class Families {
   std::vector<MetricFamily> families_;
 };
 
-void add_counters(const json& counters, Families& families) {
-  for (const auto& [family, value] : counters.items()) {
+// Each count stands in one series only, so that their sum is the node's.
+void add_by_service(const json& services, const std::string& family, const std::string& cause, uint64_t total,
+                    Families& families) {
+  bool is_divided = false;
+  for (const auto& [service, counters] : services.items()) {
+    if (!counters.contains(family) || !counters[family].contains(cause)) continue;
+    families.add(counters[family][cause], {{"cause", cause}, {"service", service}});
+    total -= counters[family][cause].get<uint64_t>();
+    is_divided = true;
+  }
+  if (!is_divided || total > 0) families.add(total, {{"cause", cause}});
+}
+
+void add_counters(const json& status, Families& families) {
+  for (const auto& [family, value] : status["counters"].items()) {
     std::string words = family;
     std::ranges::replace(words, '_', ' ');
     families.begin(family + "_total", fmt::format("Count of {} since the node started.", words),
@@ -75,7 +88,8 @@ void add_counters(const json& counters, Families& families) {
       families.add(value);
       continue;
     }
-    for (const auto& [cause, count] : value.items()) families.add(count, {{"cause", cause}});
+    for (const auto& [cause, count] : value.items())
+      add_by_service(status["counters_by_service"], family, cause, count, families);
   }
 }
 
@@ -136,7 +150,16 @@ std::string metrics_text(const json& status) {
     families.begin("broken_paths", "Nodes that this one reaches only through another.");
     families.add(status["broken_paths"].size());
   }
-  add_counters(status["counters"], families);
+  add_counters(status, families);
+  families.begin("flow_log_left_out_total", "Endings that were not written to node.flow_log.",
+                 MetricType::Counter);
+  families.add(status["flow_log_left_out"]);
+  if (status.contains("free_ports")) {
+    families.begin("free_ports",
+                   "Ports that no host has claimed or leased, of a service with placement = \"claimed\".");
+    for (const auto& [service, count] : status["free_ports"].items())
+      families.add(count, {{"service", service}});
+  }
   if (status.contains("sites")) add_sites(status["sites"], families);
   if (status.contains("can_lose_site")) {
     families.begin("can_lose_site",

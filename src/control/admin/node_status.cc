@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bitset>
+
 #include "control/announce.h"
 #include "control/config/key_file.h"
 #include "fabric/base/server_ids.h"
@@ -22,6 +24,41 @@ json counters_json(const Counters& counters) {
   return families;
 }
 
+json service_counters_json(const Counters& counters, const std::vector<Service>& services) {
+  json by_name = json::object();
+  for (size_t id = 0; id < services.size(); ++id) {
+    for (size_t i = 0; i < kCounterNames.size(); ++i) {
+      const auto [family, cause] = kCounterNames[i];
+      const auto counter = static_cast<Counter>(i);
+      if (!family.ends_with("_connections") || cause.empty() || counter == Counter::kRefusedNoService)
+        continue;
+      const auto found = counters.by_service.find({static_cast<ServiceId>(id), counter});
+      json& count = by_name[services[id].name][family][cause];  // A removed service may have the same name.
+      count = (count.is_null() ? 0 : count.get<uint64_t>()) +
+              (found != counters.by_service.end() ? found->second : 0);
+    }
+  }
+  return by_name;
+}
+
+// Those that no host has claimed or leased, of the services whose ports must be claimed.
+json free_ports_json(const ControlStatus& control) {
+  json by_name = json::object();
+  const std::vector<Service>& services = control.config->settings.services;
+  for (size_t id = 0; id < services.size(); ++id) {
+    if (services[id].placement != Placement::kClaimed || services[id].addresses.empty()) continue;
+    std::bitset<UINT16_MAX + 1> free;
+    for (const auto [first, last] : services[id].ports) {
+      for (uint32_t port = first; port <= last; ++port) {
+        free[port] = control.registry.membership->claims.owner(
+                         {static_cast<ServiceId>(id), static_cast<uint16_t>(port)}) == NodeId::kNone;
+      }
+    }
+    by_name[services[id].name] = free.count();
+  }
+  return by_name;
+}
+
 json common_json(const NodeInfo& self, const Counters& counters, const ControlStatus& control) {
   const Config& config = *control.config;
   json keys = json::array();
@@ -29,8 +66,7 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
   const bool agent = config.role == Role::kAgent;
   const auto networks = control.registry.networks.value_or(nullptr);
   return {{"role", agent ? "agent" : "forwarder"},
-          {"name", fmt::format("{}/{}", config.sites[self.site],
-                               agent ? config.agent.name : fmt::to_string(config.forwarder_number))},
+          {"name", node_name(config)},
           {"version", FLOWFABRIC_VERSION},
           {"self",
            {{"id", self.id},
@@ -50,7 +86,9 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
           {"networks", networks ? fmt::format("{:016x}", networks->name.digest) : ""},
           {"keys", keys},
           {"max_flows", config.settings.max_flows},
-          {"counters", counters_json(counters)}};
+          {"flow_log_left_out", control.lines_left_out},
+          {"counters", counters_json(counters)},
+          {"counters_by_service", service_counters_json(counters, config.settings.services)}};
 }
 
 json table_json(const TableStatus& table) {
@@ -201,6 +239,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
     result.update({{"copies", copies_in_force(control)},
                    {"sites_revision", site_record(control).revision},
                    {"panels", panels_json(status, control)},
+                   {"free_ports", free_ports_json(control)},
                    {"spare_votes", spare_votes(status, control)}});
   }
   const Announcement announcement = std::min(status.announcement, control.in_force);

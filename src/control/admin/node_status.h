@@ -18,6 +18,7 @@ struct ControlStatus {
   PortsByBackend claimed;
   Announcement in_force = Announcement::kPreferred;  // What a forwarder's routers are told.
   bool is_cordoned = false;
+  uint64_t lines_left_out = 0;  // Of the flow log.
 };
 
 nlohmann::json status_json(const ForwarderStatus& status, const ControlStatus& control);

@@ -147,7 +147,11 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     if (!header.starts_with(kSignedScheme)) return std::nullopt;
     const std::pair<std::string, std::string> offered =
         absl::StrSplit(header.substr(kSignedScheme.size()), ' ');
-    for (const ClusterKey& key : keys) {
+    std::vector<ClusterKey> signers = keys;
+    if (request.method() == http::verb::get)
+      std::ranges::transform(keys, std::back_inserter(signers),
+                             [](const auto& key) { return readers_key(read_token(key)); });
+    for (const ClusterKey& key : signers) {
       for (const Endpoint& admin : reached_at) {
         SignedCall call{key,
                         admin,
@@ -179,7 +183,8 @@ struct AdminServer::Listener : std::enable_shared_from_this<Listener> {
     if (only_signed_questions && (!call || call->post))
       co_return AdminResponse{403, "This address answers only the questions of flowfabric's commands.\n"};
     if (call) {
-      AdminResponse response = co_await handle(request, /*is_signed=*/true);
+      const bool has_fabrics_key = std::ranges::count(keys, call->key) > 0;
+      AdminResponse response = co_await handle(request, /*is_signed=*/has_fabrics_key);
       response.body.insert(0, call->answer_signature(response.status, response.body));
       co_return response;
     }

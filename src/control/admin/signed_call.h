@@ -14,6 +14,13 @@ constexpr std::string_view kChallengePath = "/challenge";
 // Followed by the nonce, a space and the signature.
 constexpr std::string_view kSignedScheme = "Signed ";
 
+// What those who have only the read token sign with. It is good for nothing but what that token may read.
+inline ClusterKey readers_key(std::string_view token) {
+  ClusterKey key{};
+  std::ranges::copy(token.substr(0, key.size()), key.begin());
+  return key;
+}
+
 struct SignedCall {
   ClusterKey key{};
   Endpoint admin;

@@ -124,6 +124,9 @@ struct Config {
   // Gives status, metrics and claims, and lets the commands' guards see the node; no gain was measured. It is
   // off since it speaks plain HTTP, and no address is safe for all. Set it on loopback or a management
   // network: see journal/safe-defaults.md and journal/new-user-trial.md.
+  // Unless empty, it gets a line for each ending. It is off since those name players, and a flood writes 2 MB
+  // a second. Set it if support must know more than the nodes remember: see journal/why-players-drop.md.
+  std::filesystem::path flow_log;
   std::optional<Endpoint> admin;
   // The admin port's number is also open at the node's own address, for the commands' signed questions alone.
   // `top`, `why` and `flow` then hear every node, in place of their own host's. `init` turns it on. It is off
@@ -205,6 +208,8 @@ std::optional<PortRange> parse_ports(const std::string& text);
 bool is_plain_name(std::string_view name);
 // As other hosts are told of it. A wildcard stands for the node's own address.
 std::optional<Endpoint> advertised_admin(const Config& config);
+// SITE/NUMBER, or SITE/HOST.
+std::string node_name(const Config& config);
 
 bool is_wildcard(const IpAddress& address);
 bool is_loopback(const IpAddress& address);

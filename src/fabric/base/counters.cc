@@ -23,8 +23,14 @@ void Counters::serialize(Archive& archive) {
   const Counters before = std::exchange(*this, {});
   for (const std::optional<Counter> counter : carry_counter_names(archive)) {
     uint64_t value = counter ? before[*counter] : 0;
-    archive(value);
-    if (counter) add(*counter, value);
+    std::map<ServiceId, uint64_t> parts;
+    for (const auto& [which, count] : before.by_service) {
+      if (which.second == counter) parts[which.first] = count;
+    }
+    archive(value, parts);
+    if (!counter) continue;
+    add(*counter, value);
+    for (const auto& [service, count] : parts) by_service[{service, *counter}] = count;
   }
 }
 

@@ -4,9 +4,12 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
+
+#include "membership/ids.h"
 
 namespace ff {
 
@@ -58,6 +61,7 @@ class Archive;
   X(kSocketDropLink, "socket_drops", "link")                          \
   X(kRefusedNoService, "refused_connections", "no_service")           \
   X(kRefusedNoBackend, "refused_connections", "no_backend")           \
+  X(kRefusedUnclaimed, "refused_connections", "unclaimed")            \
   X(kRefusedTableFull, "refused_connections", "table_full")           \
   X(kRefusedConflict, "refused_connections", "conflict")              \
   X(kRefusedDeadHost, "refused_connections", "dead_host")             \
@@ -73,6 +77,9 @@ class Archive;
   X(kResetVanishedClient, "reset_connections", "vanished_client")     \
   X(kResetHostRetired, "reset_connections", "host_retired")           \
   X(kResetUnanswered, "reset_connections", "unanswered")              \
+  X(kResetReleased, "reset_connections", "released")                  \
+  X(kEndedClosedPort, "ended_connections", "closed_port")             \
+  X(kEndedServerReset, "ended_connections", "server_reset")           \
   X(kLookupLocal, "lookups", "local")                                 \
   X(kLookupWitnesses, "lookups", "witnesses")                         \
   X(kLookupWide, "lookups", "wide")                                   \
@@ -124,9 +131,16 @@ inline constexpr std::array kCounterNames{
 
 struct Counters {
   std::array<uint64_t, kCounterNames.size()> values{};
+  // Parts of those values, for the connections that were reset, refused or ended.
+  std::map<std::pair<ServiceId, Counter>, uint64_t> by_service;
 
   void add(Counter counter, uint64_t count = 1) { values[static_cast<size_t>(counter)] += count; }
+  void add(std::optional<ServiceId> service, Counter counter, uint64_t count = 1) {
+    add(counter, count);
+    if (service) by_service[{*service, counter}] += count;
+  }
   void add(const Counters& other) {
+    for (const auto& [which, count] : other.by_service) by_service[which] += count;
     for (size_t index = 0; index < values.size(); ++index) values[index] += other.values[index];
   }
   uint64_t operator[](Counter counter) const { return values[static_cast<size_t>(counter)]; }

@@ -51,6 +51,15 @@ class EndingLog {
   // The oldest first.
   const std::deque<Ending>& entries() const { return entries_; }
 
+  // Appends up to `most` entries that no call has given yet. Returns how many the log has dropped unread.
+  uint64_t read_on(std::vector<Ending>& fresh, size_t most) const {
+    const uint64_t missed = std::max(read_, dropped_) - read_;
+    for (read_ += missed; read_ < end() && most > 0; --most) fresh.push_back(entries_[read_++ - dropped_]);
+    return missed;
+  }
+  uint64_t unread() const { return end() - read_; }
+  void leave_unread(uint64_t count) const { read_ = end() - std::min(count, end()); }
+
   // Carries up to `most` entries that the successor lacks. When saving, true if it then has all.
   bool carry_some(Archive& archive, size_t most) {
     std::vector<Ending> some;
@@ -94,6 +103,7 @@ class EndingLog {
   absl::flat_hash_map<size_t, uint64_t> newest_;
   uint64_t dropped_ = 0;
   uint64_t carried_ = 0;
+  mutable uint64_t read_ = 0;  // Its one reader's place, which goes wherever the log does.
 };
 
 }  // namespace ff

@@ -9,13 +9,14 @@ namespace {
 constexpr uint32_t kResetRepeats = 2;
 constexpr size_t kMostRepeatsWaiting = 131072;  // About a second's worth.
 constexpr size_t kRepeatsPerTick = 256;
+constexpr uint32_t kOfANote = 1;  // As its ISN, so that it does not pass for a UDP flow's refusal.
 
 constexpr std::array kResetCounters{Counter::kResetGone, Counter::kResetDead, Counter::kResetCut,
-                                    Counter::kResetHostRetired};
-constexpr std::array kRefusalCounters{Counter::kRefusedNoBackend, Counter::kRefusedTableFull,
-                                      Counter::kRefusedConflict,  Counter::kRefusedDeadHost,
-                                      Counter::kRefusedBusy,      Counter::kRefusedTimeout,
-                                      Counter::kRefusedLimited,   Counter::kRefusedBlocked};
+                                    Counter::kResetHostRetired, Counter::kResetReleased};
+constexpr std::array kRefusalCounters{
+    Counter::kRefusedNoBackend, Counter::kRefusedTableFull, Counter::kRefusedConflict,
+    Counter::kRefusedDeadHost,  Counter::kRefusedBusy,      Counter::kRefusedTimeout,
+    Counter::kRefusedLimited,   Counter::kRefusedBlocked,   Counter::kRefusedUnclaimed};
 
 size_t reset_bytes(const Flow& flow) { return headers::ip_bytes(flow.is_v4()) + headers::kTcpBytes; }
 
@@ -62,7 +63,8 @@ void Notifier::refuse(const Flow& flow, uint32_t isn, Counter why) { send(refusa
 
 // Some kinds come in bulk, and to addresses that may be forged.
 void Notifier::refuse(const Flow& flow, uint32_t isn, msg::Refusal why) {
-  const bool in_bulk = is_for_want_of_a_turn(why) || why == msg::Refusal::kNoBackend;
+  const bool in_bulk =
+      is_for_want_of_a_turn(why) || why == msg::Refusal::kNoBackend || why == msg::Refusal::kUnclaimed;
   Notice notice =
       refusal(flow, isn, kRefusalCounters[std::min(static_cast<size_t>(why), kRefusalCounters.size() - 1)]);
   if (flow.is_tcp() && !in_bulk && budget_.spend(flow, reset_bytes(flow), AnswerBudget::kExtra, now_))
@@ -75,7 +77,7 @@ Notifier::Notice Notifier::refusal(const Flow& flow, uint32_t isn, Counter why) 
       why == Counter::kRefusedBusy || why == Counter::kRefusedLimited || why == Counter::kRefusedBlocked;
   bool is_news = true;
   if (in_bulk && flow.is_tcp() && !logged_as_busy_.take(now_)) {
-    counters_.add(why);
+    counters_.add(find_service(services_, flow), why);
   } else {
     is_news = record(refusals_, {flow, why, NodeId::kNone, flow.is_tcp() ? isn : 0, now_});
   }
@@ -83,6 +85,15 @@ Notifier::Notice Notifier::refusal(const Flow& flow, uint32_t isn, Counter why) 
           .segment = {.ack = isn + 1, .flags = tcp::kRst | tcp::kAck},
           .in_bulk = in_bulk,
           .cost = is_news ? AnswerBudget::kNews : AnswerBudget::kExtra};
+}
+
+void Notifier::note_ended(const Flow& flow, Counter why) {
+  record(refusals_, {flow, why, NodeId::kNone, kOfANote, now_});
+}
+
+void Notifier::note_limited(const Flow& flow) {
+  if (logged_as_busy_.take(now_))
+    refusals_.add({flow, Counter::kDropLimited, NodeId::kNone, kOfANote + 1, now_});
 }
 
 void Notifier::turn_away(const Packet& packet) {
@@ -129,7 +140,7 @@ void Notifier::nudge(const Flow& flow, uint32_t quoted_seq) {
 
 bool Notifier::record(EndingLog& log, const Ending& ending) {
   const bool is_news = log.add(ending);
-  if (is_news) counters_.add(ending.cause);
+  if (is_news) counters_.add(find_service(services_, ending.flow), ending.cause);
   return is_news;
 }
 
@@ -206,7 +217,12 @@ bool Notifier::carry_slice(Archive& archive) {
 }
 
 void Notifier::serialize(Archive& archive) {
-  for (EndingLog* log : {&resets_, &refusals_}) log->carry_some(archive, EndingLog::kCapacity);
+  for (EndingLog* log : {&resets_, &refusals_}) {
+    uint64_t unread = log->unread();
+    log->carry_some(archive, EndingLog::kCapacity);
+    archive(unread);
+    log->leave_unread(unread);
+  }
   archive(later_resets_);
   abandon_handover();  // If this process goes on, its next successor will have none of them.
 }

@@ -43,6 +43,9 @@ class Notifier {
   void refuse(const Flow& flow, uint32_t isn, Counter why);
   // The same after a round. Most TCP clients are told twice, since their next SYN may be too late.
   void refuse(const Flow& flow, uint32_t isn, msg::Refusal why);
+  // Only for the log: the flow's server has ended it, or a limit drops its packets. It sends nothing.
+  void note_ended(const Flow& flow, Counter why);
+  void note_limited(const Flow& flow);
   // Answers a packet, other than a RST, for a port of no service.
   void turn_away(const Packet& packet);
 
@@ -72,7 +75,7 @@ class Notifier {
   // The same for the RSTs of dead hosts' clients.
   Time repeat_resets(absl::FunctionRef<bool(NodeId)> keeps_tuples_closed);
 
-  // Refusals are kept apart, so that a flood of them leaves the resets.
+  // Refusals and notes are kept apart, so that a flood of them leaves the resets.
   const EndingLog& resets() const { return resets_; }
   const EndingLog& refusals() const { return refusals_; }
   // What this process has told clients before it had this node.

@@ -270,7 +270,8 @@ void Home::on_closed(const msg::Closed& closed) {
 
 void Home::on_told(const msg::Told& told) {
   Vote* vote = votes_.find(node_.hasher.key(told.flow), told.host);
-  if (vote == nullptr || !vote->counted) node_.counters.add(Counter::kResetDead);
+  if (vote == nullptr || !vote->counted)
+    node_.counters.add(node_.services.find(told.flow), Counter::kResetDead);
   if (vote != nullptr) vote->counted = true;
 }
 

@@ -22,6 +22,13 @@ const Vote* unrouted_vote(const Votes& votes, const Key& key, NodeId host) {
   return vote != nullptr && vote->hold == HoldId::kNone ? vote : nullptr;
 }
 
+msg::Refusal why_no_host(const Node& node, const Flow& flow) {
+  const std::optional<ServiceId> service = node.services.find(flow);
+  const bool needs_claim = service && node.settings.services[*service].placement == Placement::kClaimed;
+  return needs_claim && claimant_of(node, flow) == NodeId::kNone ? msg::Refusal::kUnclaimed
+                                                                 : msg::Refusal::kNoBackend;
+}
+
 // Nothing is gained by hurrying for one that is late already.
 Duration time_for_resend(const Node& node, const Vote& earlier) {
   const Duration left = time_between(node.clocks.ballot(), earlier.ballot() + kSynAnsweredWithin);
@@ -66,14 +73,14 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
     node_.transport.send(ingress, msg::Refused{open.id, why});
   };
   if (rounds_.size() >= kMaxRounds) return refuse_now(msg::Refusal::kBusy);
-  const NodeId voted = voted_host(key);
+  const NodeId voted = open.takes_over ? NodeId::kNone : voted_host(key);
   if (voted == NodeId::kNone && home_.votes().full(key.flow.protocol))
     return refuse_now(msg::Refusal::kTableFull);
   if (node_.rules.blocks(key.flow)) return refuse_now(msg::Refusal::kBlocked);
   if (voted == NodeId::kNone && home_.limits().refuses(key.flow)) return refuse_now(msg::Refusal::kLimited);
   const NodeId host = voted != NodeId::kNone ? voted : choose_host(key, open, ingress, known);
   if (host == NodeId::kNone) {
-    if (!leave_to_better_informed(key, {open, ingress, known})) refuse_now(msg::Refusal::kNoBackend);
+    if (!leave_to_better_informed(key, {open, ingress, known})) refuse_now(why_no_host(node_, key.flow));
     return;
   }
 
@@ -169,7 +176,8 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
   overdue_sites_.on_proposed(round.panel.voters);
   round.granted = round.denied = round.full = round.objected = {};
   round.rival = NodeId::kNone;
-  round.overrides = round.may_be_old = round.host_was_silent = false;
+  round.overrides = round.request.takes_over && host == round.request.named;  // Rule 13.
+  round.may_be_old = round.host_was_silent = false;
   round.patience = patience_for(home_.seats().panel_round_trip(round.key.shard));
   name_collector(round);
   propose(round);
@@ -179,7 +187,8 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
 void Rounds::name_collector(Round& round) {
   round.collectors = {};
   const Peer* host = node_.peers.find(round.host);
-  if (host == nullptr || host->info.site == node_.self.site || !node_.settings.takes(Shortcut::kOffers))
+  if (host == nullptr || host->info.site == node_.self.site || !node_.settings.takes(Shortcut::kOffers) ||
+      round.request.takes_over)
     return;
   const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
   if (home == nullptr || !node_.peers.alive(*home)) return;
@@ -206,7 +215,7 @@ msg::Propose Rounds::proposal_of(const Round& round) {
 }
 
 void Rounds::propose(Round& round) {
-  invariant(!round.overrides || round.granted.size() >= round.panel.witnesses(),
+  invariant(!round.overrides || round.request.takes_over || round.granted.size() >= round.panel.witnesses(),
             "the witnesses allow an override");
   home_.seats().send(round.key.shard, proposal_of(round), round.granted | ~round.panel.voters);
   round.host_was_silent |= !node_.peers.alive(round.host);

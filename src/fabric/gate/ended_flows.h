@@ -93,7 +93,7 @@ class EndedFlows {
 
   void tell(Hold& hold) {
     hold.udp_flags.owes_error = false;
-    node_.notifier.reset(hold.flow, 0, Proof::kGone, node_.self.id);
+    node_.notifier.reset(hold.flow, 0, Proof::kReleased, node_.self.id);
   }
 
   Node& node_;

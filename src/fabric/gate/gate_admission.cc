@@ -39,7 +39,7 @@ bool is_buried(const msg::Admit& admit, const Hold& hold, const Packet& packet, 
 }  // namespace
 
 GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
-                             GateDelivery& delivery)
+                             GateDelivery& delivery, GateExpiry& expiry)
     : node_(parts.node),
       ports_(parts.ports),
       table_(parts.table),
@@ -49,6 +49,7 @@ GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const
       view_(view),
       listing_(listing),
       delivery_(delivery),
+      expiry_(expiry),
       backends_(parts.backends) {}
 
 void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
@@ -60,6 +61,8 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(admit.ingress, msg::Rejected{key.flow, ballot_floor(node_.clocks)});
   }
   Hold* hold = table_.find(key);
+  // Rule 13. It gets a new hold even so, since the old one may be about to be told that its tuple has left.
+  if (!admit.formers.empty() && hold != nullptr && !has_come_before(admit, *hold)) hold = nullptr;
   if (turns_away(admit, key, packet, hold)) return;
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
@@ -98,12 +101,17 @@ void GateAdmission::announce_udp_flow(const msg::Admit& admit, const Hold& hold)
   homes_.announce(hold);
 }
 
-bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet,
-                               const Hold* hold) {
+bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet, Hold* hold) {
   const bool is_blocked = node_.rules.blocks(key.flow);
-  if (!is_blocked && !limits_.refuses(packet, hold))
-    return hold != nullptr && delivery_.turns_away_stranger(*hold, packet);
-  refuse(admit, key, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited);
+  if (is_blocked || limits_.refuses(packet, hold)) {
+    refuse(admit, key, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited);
+    return true;
+  }
+  if (hold == nullptr || !node_.services.have_ids() ||
+      !delivery_.keeps_out(*hold, admit.ingress, packet, admit.name))
+    return false;
+  hold->on_lookup(to_seconds(node_.now()));
+  node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   return true;
 }
 
@@ -194,11 +202,13 @@ Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const P
       !backends_.keeps_tuple(*backend, {*service, key.flow.service.port}, node_.now()))
     backend.reset();
   // The port may be leased to this host, and have no server yet.
-  if (backend && node_.settings.services[*service].placement == Placement::kClaimed &&
-      !backends_.is_claimed({*service, key.flow.service.port}))
-    backend.reset();
+  const bool is_unclaimed = service && node_.settings.services[*service].placement == Placement::kClaimed &&
+                            !backends_.is_claimed({*service, key.flow.service.port});
+  if (is_unclaimed) backend.reset();
   const std::optional<ServerNumber> server = backend ? ports_.choose_server(key.flow) : std::nullopt;
   if (!server) backend.reset();
+  if (Hold* former = !admit.formers.empty() && backend && has_storage() ? table_.find(key) : nullptr)
+    expiry_.give_away(*former);
   Hold* hold = backend && server && has_storage()
                    ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin), *server)
                    : nullptr;
@@ -206,9 +216,13 @@ Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const P
     // The votes may still have an ended hold's route. Without it, the homes let them lapse.
     if (Peer* home = backend ? nullptr : view_.spreader(key.shard))
       node_.transport.send(*home, msg::Routed{key.flow, {node_.self.id, HoldId::kNone}, true});
-    refuse(admit, key, backend ? msg::Refusal::kTableFull : msg::Refusal::kNoBackend);
+    refuse(admit, key,
+           backend        ? msg::Refusal::kTableFull
+           : is_unclaimed ? msg::Refusal::kUnclaimed
+                          : msg::Refusal::kNoBackend);
     return nullptr;
   }
+  if (!key.flow.is_tcp()) hold->udp.former_hosts = admit.formers;
   if (!key.flow.is_tcp()) node_.counters.add(Counter::kOpened);
   return hold;
 }

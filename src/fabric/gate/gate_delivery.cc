@@ -37,7 +37,8 @@ GateDelivery::GateDelivery(const GateParts& parts, GateExpiry& expiry)
   lent_.open_holds_with(std::bind_front(&GateDelivery::open_as_answered, this));
 }
 
-void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming) {
+void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming,
+                        DatagramName name) {
   const Packet& packet = coming.packet;
   if (!packet.has_tuple() || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
   Hold* hold = coming_.hold_of(coming);
@@ -50,7 +51,9 @@ void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets:
   }
   HoldGuard guard(lent_, *hold);
   if (node_.rules.blocks(hold->flow)) return node_.counters.add(Counter::kDropBlocked);
-  if (node_.services.have_ids() && turns_away_stranger(*hold, packet)) return;
+  if (node_.services.have_ids() && keeps_out(*hold, from.id, packet, name)) return;
+  // A copy that is not delivered must not stand in the next copy's way.
+  if (name && !delivered_.add(node_.hasher.key(hold->flow), name)) return;
   const bool was_connecting = hold->connecting();
   if (hold->lagging) catch_up_if_opened(*hold, packet, Direction::kToServer);
   const bool belongs = follow_client(from.id, *hold, packet, node_.now());
@@ -126,10 +129,19 @@ void GateDelivery::on_news(const HoldNews& news) {
   homes_.announce_close(*hold);
 }
 
-bool GateDelivery::turns_away_stranger(const Hold& hold, const Packet& packet) {
-  if (!names_another_server(node_, backends_, hold.backend, packet)) return false;
-  node_.notifier.hear(packet);
-  if (checksums_hold(packet)) node_.notifier.refuse(hold.flow, 0, Counter::kRefusedConflict);
+bool GateDelivery::keeps_out(Hold& hold, NodeId from, const Packet& packet, DatagramName name) {
+  const Names names = whom_it_names(node_, backends_, hold.backend, packet);
+  const Seconds now = to_seconds(node_.now());
+  if (names == Names::kItsServer || (names == Names::kNobody && !hold.is_on_probation(now))) {
+    strangers_.on_own_client(hold);
+    return false;
+  }
+  if (names == Names::kNobody || !checksums_hold(packet)) {
+    node_.counters.add(Counter::kDropNoRoute);
+  } else {
+    lent_.take_back(hold);
+    strangers_.take(hold, from, named_host(node_, packet.bytes), packet.bytes, name);
+  }
   return true;
 }
 
@@ -168,14 +180,6 @@ void GateDelivery::deliver(Hold& hold, const Packet& packet) {
   mended_.assign(packet.bytes.begin(), packet.bytes.end());
   clamp_mss(mended_, node_.transport.largest_packet());
   ports_.send_to_server(hold.backend, mended_);
-}
-
-// A copy that has come by a stale route is not delivered, and so must not stand in the next copy's way.
-void GateDelivery::on_named_data(Peer& from, const msg::NamedData& data) {
-  const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
-  const Hold* hold = coming_.hold_of(coming);
-  if (hold == nullptr || hold->id != data.hold || delivered_.add(node_.hasher.key(hold->flow), data.name))
-    take(from.info, data.hold, coming);
 }
 
 // It may have been sent by anybody who has seen the flow, so it does not show that the forwarder lives.
@@ -255,7 +259,10 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   hold.on_server_packet(reply, to_seconds(node_.now()));
   if (hold.client_acked != acked) hold.count_acks(1, node_.now());
   if (may_change_isns && hold.isns() != before) homes_.announce(hold);
+  if (was_open && !hold.open() && reply.has(tcp::kRst))
+    node_.notifier.note_ended(hold.flow, Counter::kEndedServerReset);
   if (was_open && hold.finished()) homes_.announce_close(hold);
+  if (strangers_.wait_at(hold)) return true;
   // Forged SYNs must not fill the kernel's table.
   if (!reply.has(tcp::kSyn) || table_.unconfirmed(hold.flow) < kFewHandshakes + table_.size() / 16)
     guard.offer();

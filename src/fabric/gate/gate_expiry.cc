@@ -199,6 +199,7 @@ void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
     return;
   lent_.take_back(hold);
   if (!hold.on_no_socket(now)) return;
+  node_.notifier.note_ended(hold.flow, Counter::kEndedClosedPort);
   std::array<uint8_t, kMaxHeaderBytes> buffer;
   const Bytes error = build_unreachable(buffer, hold.flow, Direction::kToClient, Unreachable::kPort);
   AnswerBudget& budget = node_.notifier.budget();
@@ -211,7 +212,9 @@ void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
 
 void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
   closed_ports_.on_error(flow.service, node_.now());
-  if (hold != nullptr) end_if_over(*hold);
+  if (hold == nullptr) return;
+  node_.notifier.note_ended(flow, Counter::kEndedClosedPort);
+  end_if_over(*hold);
 }
 
 // At once after an error, since the client's next datagram may be heard.
@@ -240,6 +243,13 @@ void GateExpiry::let_go(Hold& hold) {
 void GateExpiry::let_go_early(Hold& hold) {
   closed_[static_cast<uint32_t>(hold.id)] = hold.id;
   let_go(hold);
+}
+
+void GateExpiry::give_away(Hold& hold) {
+  const Key key = node_.hasher.key(hold.flow);
+  closed_[static_cast<uint32_t>(hold.id)] = hold.id;
+  erase(key, hold);
+  homes_.release_later(key);
 }
 
 // Rule 5: while a copy of the SYN may still come, a blank hold keeps the tuple at its server. It disowns the

@@ -1,6 +1,8 @@
 // Keeps the kernel's copy of the rules up to date, and counts what the kernel has dropped by them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "fabric/base/counters.h"
 #include "fabric/limits/rules.h"
 
@@ -23,7 +25,7 @@ class KernelRules {
     __atomic_store_n(&lent_->version, paused + 1, __ATOMIC_RELEASE);
   }
 
-  void count_drops(Counters& counters) const {
+  void count_drops(Counters& counters, absl::FunctionRef<void(const Flow&)> on_limited) const {
     if (lent_ == nullptr) return;
     const auto take = [](uint64_t& count) {
       return load_once(count) != 0 ? __atomic_exchange_n(&count, 0, __ATOMIC_RELAXED) : 0;
@@ -35,6 +37,12 @@ class KernelRules {
       counters.add(Counter::kDropBlocked, blocked);
       counters.add(Counter::kPlayerPackets, limited + blocked);
       counters.add(Counter::kKernelPackets, limited + blocked);
+    }
+    for (SlotKey& sample : lent_->limited) {
+      if (load_once(sample.protocol) == 0) continue;
+      order_loads();
+      on_limited(sample.flow());
+      store_once(sample.protocol, decltype(sample.protocol){0});
     }
   }
 

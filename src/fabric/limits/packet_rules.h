@@ -72,7 +72,8 @@ struct LentRules {
   PacketRules rules;
   Checkpoint card;
   Checkpoint device;
-  std::array<Drops, 64> drops;  // By the low bits of the core's number.
+  std::array<Drops, 64> drops;      // By the low bits of the core's number.
+  std::array<SlotKey, 64> limited;  // Some flows that have lost packets. A free place has no protocol.
 };
 
 }  // namespace ff

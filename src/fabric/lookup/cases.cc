@@ -77,7 +77,9 @@ void Cases::recall_last_use(Case& open_case) {
   if (cached->mark != 0)
     open_case.stay.recall_bytes(cached->mark, lost ? std::optional(node_.now() - idle) : std::nullopt);
   // It may have been here without a packet for long.
-  if (idle <= silence.outage() || silence.outage() <= kClientRetriesWithin) open_case.stay.note_residence();
+  const Duration grace = node_.services.grace_of(open_case.key.flow);
+  if (idle <= silence.outage() || silence.outage() <= grace + kClientRetriesWithin)
+    open_case.stay.note_residence();
 }
 
 void Cases::go_wide(Case& open_case, bool bars) {

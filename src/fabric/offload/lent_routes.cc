@@ -256,7 +256,7 @@ void LentRoutes::count() {
   if (packets > 0) busy_at_ = node_.now();
   for (const Counter counter : {Counter::kPlayerPackets, Counter::kTunnelled, Counter::kKernelPackets})
     node_.counters.add(counter, packets);
-  memory_.rules.count_drops(node_.counters);
+  memory_.rules.count_drops(node_.counters, std::bind_front(&Notifier::note_limited, &node_.notifier));
 }
 
 Time LentRoutes::tick() {

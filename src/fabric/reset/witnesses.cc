@@ -119,7 +119,7 @@ msg::Witnessed Witnesses::testify(const Key& key, const msg::Witness& witness, b
   if (Host* host = minds ? keeper_for(witness.host, witness.owner) : nullptr) {
     const bool counts = !answer.rival && !own->counted && witness.counter.has(node_.self.site);
     host->witnessed.push_back({key.flow, counts, witness.ack, witness.owner, node_.now()});
-    host->uncounted += counts ? 1 : 0;
+    if (counts) ++host->uncounted[node_.services.find(key.flow).value_or(0)];
     own->counted |= counts;
     own->heard = true;
     host->spared_until =
@@ -209,8 +209,9 @@ bool Witnesses::drop_old(NodeId id, Host& host, LongQueue<Copy>& copies, Duratio
     if (!is_void && node_.now() - copy.at < kept_for) break;
     if (is_void && !pace_.take(node_.now())) return false;
     probe_again(copy.flow, id);
-    if (!copy.counts || host.uncounted == 0) continue;
-    --host.uncounted;
+    const auto uncounted = host.uncounted.find(node_.services.find(copy.flow).value_or(0));
+    if (!copy.counts || uncounted == host.uncounted.end()) continue;
+    if (--uncounted->second == 0) host.uncounted.erase(uncounted);
     if (Vote* vote = home_.votes().find(node_.hasher.key(copy.flow), id)) vote->counted = false;
   }
   return true;
@@ -229,7 +230,8 @@ Time Witnesses::tick() {
   review_at_ = now + kBeat / 2;
   for (auto& [id, host] : hosts_) {
     if (node_.peers.health(id) == Health::kDead && now >= host.spared_until) {
-      node_.counters.add(Counter::kResetDead, std::exchange(host.uncounted, 0));
+      for (const auto& [service, count] : std::exchange(host.uncounted, {}))
+        node_.counters.add(service, Counter::kResetDead, count);
     } else {
       host.undecided_at = now;
     }
@@ -239,7 +241,8 @@ Time Witnesses::tick() {
   }
   const auto done = std::ranges::remove_if(hosts_, [&](const auto& one) {
     const auto& [id, host] = one;
-    return host.witnessed.empty() && host.briefed.empty() && (host.uncounted == 0 || node_.peers.alive(id));
+    return host.witnessed.empty() && host.briefed.empty() &&
+           (host.uncounted.empty() || node_.peers.alive(id));
   });
   hosts_.erase(done.begin(), done.end());
   invariant(!hosts_.empty() || copies_ == 0, "no client waits, so none is counted");

@@ -53,9 +53,10 @@ class Witnesses {
   struct Host {
     LongQueue<Copy> witnessed;
     LongQueue<Copy> briefed;  // Those are of cases, which end sooner.
-    uint64_t uncounted = 0;   // The resets that its verdict will bring, if this home counts them.
-    Time undecided_at{};      // When it last had no verdict.
-    Time spared_until{};      // Some of those clients are, by a grace.
+    // The resets that its verdict will bring, if this home counts them.
+    std::map<ServiceId, uint64_t> uncounted;
+    Time undecided_at{};  // When it last had no verdict.
+    Time spared_until{};  // Some of those clients are, by a grace.
   };
 
   SiteSet whom_to_ask(const msg::Lost& lost, ShardId shard, const Minders& minders) const;

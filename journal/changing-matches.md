@@ -1,0 +1,37 @@
+# A console changes matches
+
+A model-labelled trial gave a console one port and a game with server ids. Its second match answered after 301 s, since the tuple belonged to the first match's server until that flow had ended.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Make the id part of the tuple. | Not built. Every table, message, ledger record and BPF key would grow, and a reply carries no id by which to find its flow. |
+| Give a named datagram no vote at all. | Not built. The new server's death would then go untold, and the old one's would send an error into the new match. |
+| Let the old host release the tuple, and open it as usual. | Not built. A dead host releases nothing, and in the gap a late datagram with no id could open a flow anywhere. |
+| Let a round pass the old votes, as an override already does, and end the old hold afterwards. | Chosen. From then on the flow is an ordinary one, in the kernel, through restarts and with a map. |
+
+It needs no setting. The datagram names its server, so the only other answer was a refusal.
+
+## Who decides that the client has changed
+
+The forwarder's kernel reads no ids, so the old gate sees the datagram first. It cannot tell a new match from the last one's straggler, or from a forgery. So it waits 300 ms for its own client,
+unless that has been silent for seconds. A client that plays therefore never loses its tuple. If the old host is silent, the ingress decides.
+
+The random runs then showed stragglers taking quiet clients back to their last servers, and one such server's death resetting the live match. A young hold now knows the hosts
+that its tuple has just left, as 31 bits. It takes three datagrams to go back to one of those, or to draw an error.
+
+They also showed a dead host's error meeting the flow that had just taken its tuple over. In a service with ids that error now waits for a bar, which costs it a round trip.
+
+The first real run hung where the simulator had not. The gate asked whether the named host lived, and a real agent knows no other host.
+
+## What the model found
+
+The first design ended the old hold and nothing more. `spec/switching.pml` gave a second server in 6,009 states: a plain round for the second host had won and was still on its way while the client went there and back.
+The old gate now raises the tuple's floor, as it does in a tie. With two hosts the model is safe in 4.6 million states. Three hosts have not been searched.
+
+## Costs
+
+For 20 s the new hold takes only datagrams that name it, and stays out of the kernel, whose check passes those with no id. That kept BPF unchanged.
+
+Tests: `Consoles`, `ServerIdsTest`, `kernel.consoles`. About one random run in ten has ids, and players who change servers.

@@ -1,0 +1,62 @@
+#include "control/admin/flow_log.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/time/clock.h>
+#include <fcntl.h>
+
+#include "io/clock.h"
+
+namespace ff {
+namespace {
+
+constexpr Duration kRest = 100ms;
+constexpr size_t kMostAtOnce = 1000;  // Of each log.
+
+}  // namespace
+
+void FlowLog::collect(std::span<const EndingLog* const> logs, const std::shared_ptr<const Config>& config,
+                      const std::shared_ptr<const Membership>& membership) {
+  if (config->flow_log.empty()) {
+    for (const EndingLog* log : logs) log->leave_unread(0);
+    return;
+  }
+  if (is_busy_.exchange(true)) return;
+  if (!std::exchange(has_started_, true)) writer_.start();
+  std::vector<Ending> fresh;
+  for (const EndingLog* log : logs) left_out_ += log->read_on(fresh, kMostAtOnce);
+  writer_.post([this, config, membership, endings = std::move(fresh)] {
+    rest_.expires_after(kRest);
+    rest_.async_wait([this](const boost::system::error_code& /*never*/) {
+      is_busy_ = false;
+      wake_();
+    });
+    host_names_.observe(membership);
+    if (!endings.empty()) write(endings, *config);
+  });
+}
+
+// The file is opened anew each time, so it may be rotated. Each line is one write, so several nodes may share
+// it, and a pipe gets none in part.
+void FlowLog::write(const std::vector<Ending>& endings, const Config& config) {
+  const int file =
+      open(config.flow_log.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0640);
+  const absl::Cleanup closing = [file] { close(file); };
+  const absl::Time now = absl::Now();
+  nlohmann::json rows = endings_json(endings, host_names_, config.settings.services, clock_now())["endings"];
+  size_t written = 0;
+  for (; file >= 0 && written < rows.size(); ++written) {
+    nlohmann::json& row = rows[written];
+    date_ending(row, now);
+    row.erase("age_ms");
+    row.erase("lasted_ms");
+    row["by"] = node_name(config);
+    const std::string line = row.dump() + "\n";
+    if (::write(file, line.data(), line.size()) != std::ssize(line)) break;
+  }
+  left_out_ += rows.size() - written;
+  if (written < rows.size() && !std::exchange(has_warned_, true))
+    spdlog::warn("node.flow_log: cannot write to {}; lines are left out, and counted",
+                 config.flow_log.string());
+}
+
+}  // namespace ff

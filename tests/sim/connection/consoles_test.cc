@@ -1,0 +1,172 @@
+// Consoles keep their port from one match to the next, and name each match's server.
+#include "fabric/base/server_ids.h"
+#include "membership/network_map.h"
+#include "tests/sim/stage.h"
+
+namespace ff::lab::sim {
+namespace {
+
+struct Consoles : Stage {
+  static Plan plan_of(const std::vector<size_t>& forwarders = {2, 1, 1, 1}, Duration one_way = 40ms) {
+    Plan plan = plan_with(forwarders, one_way);
+    plan.settings.services.front().id_place = {kMessageBytes, IdPlace::kLongest};
+    plan.traffic.udp = 1;
+    plan.traffic.retransmit = 50ms;
+    return plan;
+  }
+
+  // Their first datagrams name nobody.
+  explicit Consoles(Plan plan = plan_of()) : Stage(std::move(plan)) {
+    connect();
+    play_in(0);
+  }
+
+  std::vector<Client*> playing() {
+    std::vector<Client*> newest;
+    for (auto client = players.clients().end() - 48; client != players.clients().end(); ++client)
+      newest.push_back(&*client);
+    return newest;
+  }
+  void begin_match_in(SiteId site) {
+    const Settings& settings = world.plan.settings;
+    const uint64_t id =
+        *server_id(settings, settings.services.front().id_place, hosts_of(site).front()->node().id, 0);
+    for (Client* client : playing()) {
+      client->leave(End::kClosed);
+      players.reconnect(client->connection(), id);
+    }
+  }
+  void expect_all_in(SiteId site) {
+    for (const Client* client : playing()) {
+      const Connection& one = client->connection();
+      ASSERT_TRUE(one.established && !one.ended && one.server->site == site) << one.name();
+    }
+  }
+  void play_in(SiteId site) {
+    begin_match_in(site);
+    run_for(1s);
+    expect_all_in(site);
+  }
+  void expect_to_go_on_in(SiteId site) {
+    run_for(3s);
+    progress.require_open_connections_work();
+    expect_all_in(site);
+  }
+  // The last datagram of each one's last match comes again, at any forwarder that runs.
+  void replay_last_match() {
+    for (size_t turn = 0; const Client* client : playing()) {
+      const Connection& last = *client->connection().previous;
+      std::array<uint8_t, kMessageBytes + sizeof last.server_id> payload;
+      std::ranges::copy(last.message(Direction::kToServer, last.streams[0].written.size() - 1),
+                        payload.begin());
+      store_be(&payload[kMessageBytes], last.server_id);
+      PacketSpace space;
+      const Bytes packet =
+          build_udp(space, last.flow, Direction::kToServer,
+                    Bytes(payload).first(last.server_id != 0 ? payload.size() : kMessageBytes));
+      world.history.note_sent(packet, const_cast<Connection*>(&last));
+      fleet.forwarders[turn++ % fleet.forwarders.size()].receive_from_player(copy_of(packet));
+    }
+  }
+};
+
+TEST(Consoles, ChangeMatchesWithinASecondAndLateDatagramsDisturbNothing) {
+  Consoles stage;
+  for (const SiteId site : {1, 2, 0, 2}) {
+    stage.replay_last_match();
+    stage.run_for(1s);
+    stage.play_in(site);
+  }
+  stage.replay_last_match();
+  stage.expect_to_go_on_in(2);
+}
+
+TEST(Consoles, DoSoAfterALongRest) {
+  Consoles stage;
+  for (Client* client : stage.playing()) client->leave(End::kClosed);
+  stage.run_for(60s);
+  stage.play_in(1);
+}
+
+TEST(Consoles, LeaveALostSitesMatchesAtOnce) {
+  for (const Duration grace : {0s, 9s}) {
+    Plan plan = Consoles::plan_of();
+    plan.settings.services.front().grace = grace;
+    Consoles stage(std::move(plan));
+    stage.darken(0);
+    stage.run_for(2500ms);
+    stage.play_in(1);
+    stage.replay_last_match();
+    stage.run_for(15s);
+    stage.expect_to_go_on_in(1);
+    stage.play_in(2);
+  }
+}
+
+TEST(Consoles, LeaveASilentHostBeforeItsVerdictAndGetNoErrorForIt) {
+  Consoles stage;
+  stage.hosts_of(0).front()->power_off();
+  stage.run_for(300ms);
+  stage.play_in(1);
+  stage.expect_to_go_on_in(1);
+}
+
+TEST(Consoles, KeepTheirNewMatchWhenTheLastOnesSiteIsLost) {
+  Consoles stage;
+  stage.play_in(1);
+  stage.darken(0);
+  stage.expect_to_go_on_in(1);
+}
+
+TEST(Consoles, HearOfTheNewMatchsLoss) {
+  Consoles stage;
+  stage.play_in(1);
+  stage.darken(1);
+  stage.run_for(2s);
+  for (const Client* client : stage.playing()) EXPECT_TRUE(client->connection().reset_by_fabric);
+}
+
+TEST(Consoles, KeepTheirNewMatchWhenTheLastOnesHostReturns) {
+  Consoles stage;
+  stage.hosts_of(0).front()->set_unplugged(true);
+  stage.run_for(2500ms);
+  stage.play_in(1);
+  stage.hosts_of(0).front()->set_unplugged(false);
+  stage.kill_every_forwarder(300ms);
+  stage.expect_to_go_on_in(1);
+}
+
+TEST(Consoles, ChangeMatchesBetweenRestarts) {
+  Consoles stage;
+  stage.restart(*stage.hosts_of(0).front());
+  stage.play_in(1);
+  stage.restart(*stage.hosts_of(1).front());
+  stage.replay_last_match();
+  stage.kill_every_forwarder(300ms);
+  stage.expect_to_go_on_in(1);
+  stage.play_in(2);
+}
+
+TEST(Consoles, ChangeMatchesWithAMapAndFewCopies) {
+  Plan plan = Consoles::plan_of({1, 1, 1, 1, 1, 1}, 20ms);
+  std::vector<MappedNetwork> networks;
+  for (SiteId site = 0; site < 6; ++site) {
+    for (uint8_t number = 0; number < 2 * kNetworksOfASite; ++number)
+      networks.push_back({network_of(site, number / 2, number % 2 == 0), site});
+  }
+  Settings& settings = plan.settings;
+  settings.shards = 16;
+  settings.panels.copies = 3;
+  settings.networks =
+      std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, settings.services, settings.shards));
+  Consoles stage(std::move(plan));
+  stage.play_in(4);
+  stage.darken(4);
+  stage.run_for(2500ms);
+  stage.play_in(2);
+  stage.darken(0);
+  stage.expect_to_go_on_in(2);
+}
+
+}  // namespace
+}  // namespace ff::lab::sim
