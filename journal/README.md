@@ -99,6 +99,7 @@ Entries from before 0.5.0 use these names:
 
 ### UDP flows
 
+- [A console changes matches](changing-matches.md) (0.6.0)
 - [Telling UDP games that their server is gone](udp-games.md) (0.3.0)
 - [An error answers a packet, and no stay is assumed](answering-a-packet.md) (0.3.0)
 - [A bar before a UDP flow's refusal](bars.md) (0.2.0)
@@ -243,6 +244,7 @@ Entries from before 0.5.0 use these names:
 
 ### Operating a fabric
 
+- [Saying why a player dropped](why-players-drop.md) (0.6.0)
 - [Guards that let a command through without evidence](guards-without-evidence.md) (0.3.0)
 - [Two setups that could not work, and a default that shut players out](clashes-at-a-start.md) (0.5.0)
 - [When only drained sites are left](drained-sites.md) (0.2.0)
