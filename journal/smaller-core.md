@@ -25,3 +25,34 @@ So the fetch shows a gain by itself, and stays. Six other twins ran one seed eac
 [The ledger](ledger.md) came later and covers the same case, so we deleted them, and gave ledgers to the one test that needed them. Every other script passed.
 That was a wrong call. A crash that loses the ledger is a fault that the fabric is to bear, and without heirs all 48 of that test's newcomers are refused.
 A test whose workload must change to fit a deletion shows that a promise got weaker.
+
+## Looked for, and not found
+
+**Dead code.** The core was built with `--coverage`, and run under the simulator's scripts, the unit tests of the fabric, the lab and the kernel's tables, and over 200 random seeds.
+Of 15,439 executable lines, 345 did not run. We read them all, and none was dead.
+
+| What did not run | Examples |
+|---|---|
+| Code that only a real process calls | Tunnels to an exit, the kernel's copy of the limits, `/status`. |
+| Guards against a full queue or a damaged file | `Deposits::give_up`, a full inbox. |
+| The first line of a class or function, which the compiler had folded away | |
+| A home's answer to a question for a proof | It now has a test. |
+
+Reading did find one function that nothing called, `SlowRunners::tick`. That was a small leak, and it is called now.
+
+**Copied code.** A search for runs of four equal lines found 12 pairs. The longest are lists of members and their constructors.
+
+## Read, and not tried
+
+| The review's idea | Why not |
+|---|---|
+| One policy for a slow SYN, 400 lines | Leaving, passing, the backstop and last tries each answer another failure, and each has a test in which clients are late or refused without it. Only the two records of a recent failure overlap, in about 15 lines, and the line for a storm now uses both. |
+| Paths measured once, 300 lines | Sealed datagrams and tunnels already share the test of loss, and a tunnel has no sequence number to share more by. `PortWidths`, 85 lines, could go if every trial tunnel were padded. But a narrow port would then come back every 30 s and lose long packets again, or every port of a large fabric wait its turn for a long probe. |
+| The startup forwarder, 900 lines | Resuming needs the ledger. When every forwarder reboots while etcd is down, only the startup forwarder keeps the players. |
+
+**So the estimate was wrong.** It counted mechanisms that random runs hardly reach, but nearly each has a script with a fault that needs it. The core can get much smaller only by giving up some of those faults.
+
+## What narrowing cost
+
+Classes now take a read-only `Knowledge`, and each part that they act through. That added about 100 lines. To pass settings, clocks, peers and the rest one by one would have added some 8 lines to each of 40 classes.
+A class can still change a `Peer` that it finds, since `Peers::find` gives one that is not const.
