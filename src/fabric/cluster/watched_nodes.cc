@@ -165,8 +165,7 @@ void WatchedNodes::list_in(msg::Report& report, Contact own_contact, Siblings si
     const bool is_local = watched.site == node_.self.site;
     const Contact contact =
         std::max(judge(id, watched, siblings), id == node_.self.id ? own_contact : Contact::kDirect);
-    // Of another site's host we can only say that it lives, or lately did.
-    if (!is_local && contact >= Contact::kDead) continue;
+    if (!is_local && !watched.may_have_lived_lately(contact)) continue;
     const bool lives = contact == Contact::kDirect;
     const msg::Beat& beat = watched.beat;
     const bool deaf = is_deaf(watched, lives);

@@ -22,6 +22,11 @@ struct WatchedNode {
   ReprieveGrounds grounds;
 
   Contact contact(const Clocks& clocks) const;
+  // Of another site's host a monitor says only that, and one that is left out shares its site's verdict. A
+  // beat that has waited through a pause clears nobody, but it must not bury its sender either.
+  bool may_have_lived_lately(Contact found) const {
+    return found < Contact::kDead || (found == Contact::kUnheard && listened.waited > Duration{});
+  }
   Contact at_worst(const Clocks& clocks) const;
 };
 

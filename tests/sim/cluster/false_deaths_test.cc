@@ -187,5 +187,22 @@ TEST(AnUnregisteredForwarder, KeepsItsClientsThroughACutLinkElsewhere) {
   EXPECT_EQ(reset_at_an_unregistered_site(/*cut=*/true), 0);
 }
 
+// Its site has a verdict, so only the other sites' monitors speak for it. They wake to beats that are old.
+TEST(AHostWithNoForwarder, OutlivesAShortOutageThatBeginsInItsMonitorsPause) {
+  Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
+  stage.place_in(2);
+  stage.stay_at(0, {});
+  stage.connect();
+  stage.forwarder(2, 0).power_off();
+  stage.run_for(4s);
+  Process& host = *stage.hosts_of(2).front();
+  stage.world.timeline.after(100ms, [&] { host.set_unplugged(true); });
+  stage.pause({&stage.forwarder(0, 0), &stage.forwarder(1, 0)}, 450ms);
+  stage.run_for(400ms);
+  host.set_unplugged(false);
+  stage.run_for(2s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
