@@ -535,7 +535,7 @@ Entries from before 0.5.0 use these names:
 - [A forwarder on btrfs or ZFS kept no ledger](bugs/ledger-on-btrfs.md) (0.5.1)
 - [An older table was trusted after 200 ms of silence](bugs/older-table-after-silence.md) (0.5.1)
 - [Removed forwarders kept a retired host running](bugs/past-quorum.md) (0.6.0)
-- [Two wrong resets and two late answers, traced](bugs/four-traced-seeds.md) (0.6.0)
+- [Three wrong resets and two late answers, traced](bugs/traced-seeds.md) (0.6.0)
 - [A rolled-back move of `state_dir` was trusted](bugs/rolled-back-move.md) (0.5.1)
 - [Three slips in the agent's files](bugs/table-saved-out-of-turn.md) (0.5.1)
 - [Votes of ended connections stayed for over 25 minutes](bugs/votes-that-stayed.md) (0.5.1)
@@ -709,7 +709,7 @@ Entries from before 0.5.0 use these names:
 - [Half of an even panel called a connection gone that had opened beyond a split](bugs/half-of-a-panel.md) (0.6.0)
 - [A connection that opened in the middle of a cut was reset with its host's others](bugs/late-handshake.md) (0.6.0)
 - [Removed forwarders kept a retired host running](bugs/past-quorum.md) (0.6.0)
-- [Two wrong resets and two late answers, traced](bugs/four-traced-seeds.md) (0.6.0)
+- [Three wrong resets and two late answers, traced](bugs/traced-seeds.md) (0.6.0)
 - [A host that tested no replies stayed with a filtered last resort](bugs/untested-last-resort.md) (0.6.0)
 - [Eight missed deadlines of 20,000 seeds](bugs/eight-missed-deadlines.md) (0.6.0)
 - [`status` said that a site could be lost when it could not know](bugs/status-and-etcd.md) (0.3.0)
