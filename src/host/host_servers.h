@@ -53,6 +53,8 @@ class HostServers {
   }
   // That, or after the kernel has itself passed a client's packet that opens or closes the connection.
   bool follow(const Flow& flow, FindHold find_hold);
+  // Otherwise a packet finds its server by a note, which may be gone by the end of the pass.
+  bool may_delay_packets() const { return !notes_.are_in_use(); }
   void end_batch() { listeners_.end_batch(); }
   // Gives the holds the servers that the host's NAT has chosen. False if there was no news.
   bool take_learnt(FindHold find_hold);

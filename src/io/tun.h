@@ -54,7 +54,7 @@ class TunDevice {
   // A TCP segment that others may follow waits for them until flush(). The order is kept.
   void send(Bytes packet);
   void flush();
-  void send_at_once(Bytes packet) const { write({.packet = packet}); }
+  bool send_at_once(Bytes packet) const { return write({.packet = packet}); }
   // Packets that the kernel refused, and segments that were shed from a backlog.
   uint64_t drops() const { return drops_; }
 
