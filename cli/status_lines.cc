@@ -44,6 +44,11 @@ void print_status_lines(const json& report) {
                cell_text(report["hosts"]));
   }
   print_regions(report["mapped_openings"]);
+  if (const json& stage = report["networks_stage"]; !stage.is_null() && stage != "settled") {
+    const std::vector<std::string> nodes = report["move_awaits"];
+    fmt::print("A move to a new map of networks is at the stage {}{}{}.\n", cell_text(stage),
+               nodes.empty() ? "" : ", and waits for ", fmt::join(nodes, ", "));
+  }
   for (const auto& [from, to] : report["broken_paths"].items()) {
     fmt::print("Broken path: from forwarder {} to {}.\n", from,
                fmt::join(to.get<std::vector<std::string>>(), ", "));

@@ -24,6 +24,8 @@ On Kestrel's links that median is 72 ms, and the twin measures 73. Its own hops 
 
 ## Where the map lives
 
+[Moves](moving-networks.md) have since taken the map's name out of the fabric's record, and its mark out of the agent's table.
+
 Two nodes that differ on one tuple's shard could give it two servers, and an agent must serve from a kept table with no etcd.
 
 | Option | Why, or why not |

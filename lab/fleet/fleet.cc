@@ -171,7 +171,7 @@ void Fleet::start(const std::function<void()>& idle) {
         StoredMap::encode(NetworkMap::lay_out(options_.networks, operator_config_.settings.services));
     Config founder = operator_config_;
     founder.sites.resize(topology_.founders());
-    if (options_.machine == 0) found_with_map(founder, *StoredMap::of(map), kPatience);
+    if (options_.machine == 0) apply_map(founder, *StoredMap::of(map), kPatience);
     options_.meet();
   }
   launch(Role::kForwarder, idle);

@@ -41,11 +41,15 @@ Time owed_beside(const Division& division, const World& world, const Connection&
     if (arrival.at < answered) tries.push_back({arrival.at, arrival.site});
   }
   const Plan& plan = world.plan;
-  const ShardId shard = Hasher(plan.settings.keys.hash_seed, plan.settings.shards, plan.settings.networks)
-                            .key(connection.flow)
-                            .shard;
-  const size_t counts = try_that_counts(tries, division, connection.previous != nullptr,
-                                        world.etcd.voters_at(division.from, shard));
+  // While a tuple moves, it needs both of its panels. A split may keep the latest step from its ingress.
+  size_t counts = 0;
+  for (const Time at : {division.from, std::max(division.from, connection.first_sent)}) {
+    const Hasher hasher(plan.settings.keys.hash_seed, plan.settings.shards, world.etcd.mapping_at(at));
+    hasher.each_key(connection.flow, [&](const Key& key) {
+      counts = std::max(counts, try_that_counts(tries, division, connection.previous != nullptr,
+                                                world.etcd.voters_at(division.from, key.shard)));
+    });
+  }
   if (counts == 0) return connection.first_sent;
   return counts < tries.size() ? sent_at(plan, connection, counts) : division.until;
 }

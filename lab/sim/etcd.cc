@@ -41,6 +41,7 @@ Etcd::Etcd(Timeline& timeline, const Plan& plan, const Network& network)
     : timeline_(timeline), plan_(plan), network_(network), sites_(plan.sites.size()) {
   Membership empty{.revision = Revision{1}};
   empty.sites.assign(plan.founders(), Sites::vacant());
+  empty.mapping = plan.settings.mapping;
   commit(std::move(empty));
   for (Site& site : sites_) site.view = latest_;
   timeline_.every(kReconnect, [this] {
@@ -81,6 +82,27 @@ void Etcd::set_panel_terms(PanelTerms terms) {
   Membership changed = next();
   changed.site_record.terms = terms;
   timeline_.trace("etcd {}: {} copies are wanted", fmt::underlying(changed.revision), terms.copies);
+  commit(std::move(changed));
+}
+
+bool Etcd::stage_map(ShardMapping::Map map) {
+  if (latest_->mapping.is_joint()) return false;
+  Membership changed = next();
+  ShardMapping& mapping = changed.mapping;
+  if (mapping.stage() == MapStage::kSettled) mapping.step = mapping.step + 1;
+  mapping.since = changed.revision;
+  mapping.next = std::move(map);
+  timeline_.trace("etcd {}: a map is staged", fmt::underlying(changed.revision));
+  commit(std::move(changed));
+  return true;
+}
+
+void Etcd::apply(const AdvanceMove& change) {
+  if (latest_->mapping.since != change.based_on) return;
+  Membership changed = next();
+  changed.mapping = changed.mapping.advanced(changed.revision);
+  timeline_.trace("etcd {}: the move is at step {}", fmt::underlying(changed.revision),
+                  fmt::underlying(changed.mapping.step));
   commit(std::move(changed));
 }
 
@@ -188,6 +210,8 @@ SiteSet Etcd::voters_at(Time at, ShardId shard) const {
   return voters;
 }
 
+const ShardMapping& Etcd::mapping_at(Time at) const { return std::prev(mappings_.upper_bound(at))->second; }
+
 void Etcd::apply(const DealPanels& change) {
   if (newest_seating(*latest_) > change.based_on) return;
   deals_.emplace_back(timeline_.now(), change.table);
@@ -241,6 +265,8 @@ void Etcd::commit(Membership next) {
   if (latest_ &&
       (record.members != latest_->site_record.members || record.terms != latest_->site_record.terms))
     record.revision = next.revision;
+  if (!latest_ || next.mapping.step != latest_->mapping.step)
+    mappings_[latest_ ? timeline_.now() : Time::min()] = next.mapping;
   build_steering(next, latest_.get());
   latest_ = std::make_shared<const Membership>(std::move(next));
   for (SiteId site = 0; site < sites_.size(); ++site) publish(site);

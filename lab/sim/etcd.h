@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "lab/sim/network.h"
 #include "membership/membership.h"
@@ -23,6 +24,7 @@ class Etcd {
   const Membership& latest() const { return *latest_; }
   // Of the shard, at that time.
   SiteSet voters_at(Time at, ShardId shard) const;
+  const ShardMapping& mapping_at(Time at) const;
   bool reachable(SiteId site) const;
   bool admits(SiteId site) const { return reachable(site) && latest_->site_record.admits(site); }
   // A member has yet to miss its leader, and would take a write that it cannot finish.
@@ -39,6 +41,8 @@ class Etcd {
   void add_site(SiteId site);
   void remove_site(SiteId site);
   void set_panel_terms(PanelTerms terms);
+  // As `networks apply` does. False if a move is past its staging.
+  bool stage_map(ShardMapping::Map map);
   // As `site retire` does.
   void remove_forwarders(SiteId site);
   // As a forwarder does when it stops in order.
@@ -75,6 +79,7 @@ class Etcd {
   void apply(const DealPanels& change);
   void apply(const ChangeRoll& change);
   void apply(const ForgetHost& change);
+  void apply(const AdvanceMove& change);
   Membership next() const;
   void commit(Membership next);
   void publish(SiteId site);
@@ -87,6 +92,7 @@ class Etcd {
   Snapshot latest_;
   std::vector<Site> sites_;
   std::vector<std::pair<Time, PanelTable>> deals_;
+  std::map<Time, ShardMapping> mappings_;
 };
 
 }  // namespace ff::lab::sim

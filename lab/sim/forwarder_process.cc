@@ -42,7 +42,7 @@ void ForwarderProcess::take_care() {
     const Duration wall_clock_error = wall_clock_error_.value_or(
         world_.random(Chance::kProcesses).chance(world_.plan.clock_error_ppm > 0 ? 0.2 : 0) ? 1h : 0h);
     Settings settings = new_settings();
-    settings.networks = nullptr;  // The map comes with the registration, or with the saved membership.
+    settings.mapping = {};  // The map comes with the registration, or with the saved membership.
     startup_ = std::make_unique<StartupForwarder>(
         std::move(settings), self, ports, world_.now().time_since_epoch() + wall_clock_error, local_now());
     has_early_membership_ = false;

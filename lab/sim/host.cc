@@ -79,7 +79,9 @@ void Host::start_agent() {
   const MutableBytes table(table_.front().bytes.data(), table_bytes(settings()));
   AgentPorts& ports = *this;
   sites_read_ = kMaxSites;
-  agent_ = std::make_unique<Agent>(new_settings(), node_, table, ports, local_now());
+  Settings own = new_settings();
+  if (kept_mapping_.step > own.mapping.step) own.mapping = kept_mapping_;
+  agent_ = std::make_unique<Agent>(own, node_, table, ports, local_now());
 }
 
 void Host::hand_over() {
@@ -118,6 +120,9 @@ void Host::on_datagram(Bytes datagram) {
 }
 
 void Host::on_membership(const Snapshot& snapshot) {
+  // The copy is sometimes not written, as on a full disk.
+  if (world_.plan.later_maps.empty() || !world_.plan.rough() || world_.random(Chance::kProcesses).chance(0.9))
+    kept_mapping_ = snapshot->mapping;
   agent_->on_membership(snapshot, local_now());
   sites_read_ = snapshot->sites.size();
   const std::vector<HostRecord>& hosts = *snapshot->sites[node_.site].hosts;

@@ -67,6 +67,7 @@ class Host final : public Process, private AgentPorts {
 
   bool is_in_a_drill() const { return world_.send_to_server != nullptr; }
   void start_agent();
+  ShardMapping kept_mapping_;  // Its copy on the disk.
   void start_servers();
   void tend_lease();
   void tell_backends(const std::vector<BackendRecord>& records);

@@ -79,7 +79,7 @@ Players::Player Players::new_player() {
   Player player{.flow = new_flow(random_address(random)),
                 .site = static_cast<SiteId>(random.below(world_.plan.sites.size())),
                 .access_delay = random.between(2ms, 25ms)};
-  if (!world_.plan.settings.networks) return player;
+  if (!world_.plan.settings.mapping.map && world_.plan.later_maps.empty()) return player;
   IpAddress& address = player.flow.client.address;
   const uint8_t low = address.bytes.back();
   address = network_of(player.site, low % kNetworksOfASite, address.is_v4()).address;

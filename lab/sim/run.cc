@@ -3,6 +3,7 @@
 #include "lab/sim/check_crowd.h"
 #include "lab/sim/check_progress.h"
 #include "lab/sim/check_timing.h"
+#include "lab/sim/network_mover.h"
 #include "lab/sim/site_changer.h"
 #include "lab/sim/vote_mover.h"
 
@@ -89,6 +90,7 @@ class Run {
     nemesis_.start();
     vote_mover_.start();
     site_changer_.start();
+    network_mover_.start();
     world_.timeline.run_for(world_.plan.fault_phase);
   }
 
@@ -113,6 +115,7 @@ class Run {
   Nemesis nemesis_{world_, faults_, players_};
   VoteMover vote_mover_{world_};
   SiteChanger site_changer_{world_};
+  NetworkMover network_mover_{world_};
   Progress progress_{world_, fleet_, router_, players_};
 };
 

@@ -259,7 +259,7 @@ struct ControlPlane::Parts {
 
   template <typename Machine>
   void answer(const Machine& machine, const std::function<json(const Flow&)>& flow,
-              const std::function<HostSample()>& sample = {}) {
+              const std::function<HostSample()>& sample = {}, std::span<const Hold> records = {}) {
     const std::array endings{&machine.resets(), &machine.refusals(), &past.resets, &past.refusals};
     flow_log.collect(endings, config_in_force, view.membership);
     if (!admin) return;
@@ -279,7 +279,8 @@ struct ControlPlane::Parts {
                        },
                    .flow = flow,
                    .endings = {endings.begin(), endings.end()},
-                   .sample = sample});
+                   .sample = sample,
+                   .entrances = std::bind_front(Entrances::in, records)});
   }
 
   const bool kept;
@@ -344,11 +345,9 @@ std::optional<ControlPlane::Joined> ControlPlane::joined() {
   const Registry::View view = parts_->registry.view();
   if (!view.refusal.empty()) throw Refused(view.refusal);
   if (!view.membership && (!parts_->kept || config().role == Role::kForwarder)) return std::nullopt;
-  if (!view.networks && view.disowned) throw Disowned();
-  if (!view.networks) return std::nullopt;
   parts_->take_services(view.services);
   Joined joined{config().node, view.membership, config().settings};
-  if (const auto& stored = *view.networks) joined.settings.networks = {stored, &stored->map};
+  joined.settings.mapping = view.membership ? view.membership->mapping : view.kept_mapping;
   joined.self.id = view.id;
   if (config().role == Role::kForwarder &&
       std::ranges::count(*view.membership->sites[joined.self.site].forwarders, joined.self,
@@ -430,7 +429,7 @@ void ControlPlane::update(Agent& agent, Time now) {
   if (agent.is_starting()) return;
   parts_->answer(
       agent, [&](const Flow& flow) { return flow_json(agent, flow, config()); },
-      [&] { return agent.sample(); });
+      [&] { return agent.sample(); }, agent.records());
 }
 
 void ControlPlane::note(const SocketDrops& drops) { parts_->socket_drops = drops; }

@@ -107,6 +107,7 @@ class Agent {
   bool in_large_fabric() const;
   AgentStatus status() const;
   HostSample sample() const;
+  std::span<const Hold> records() const;  // Free ones too.
   std::optional<uint16_t> backend_of(const Flow& flow) const;
   // The caller may only name its server.
   Hold* find_hold(const Flow& flow);

@@ -20,7 +20,7 @@ struct Knowledge {
   Settings settings;  // Only `services` and `peers` change it.
   const NodeInfo self;
   const uint64_t first_id;  // Of its requests, so that no answer to an earlier process matches one.
-  const Hasher hasher{settings.keys.hash_seed, settings.shards, settings.networks};
+  Hasher hasher{settings.keys.hash_seed, settings.shards, settings.mapping};
   Clocks clocks;
   LiveServices services{settings, clocks};
   Load load{clocks};

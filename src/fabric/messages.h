@@ -27,12 +27,12 @@ using All =
             Yielded, Told, Proof, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed,
             Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold, Settle, Settled,
             Reused, HalfOpen, Outdated, Present, LastClaim, Plea, Reprieve, Parcel, Receipt, GetSilentHosts,
-            SilentHost, Stranger, Left>;
+            SilentHost, Stranger, Left, Record, Recorded, GetStep, Ready>;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
-                              GetRoster, Enrolled, Pass, LastClaim, Reprieve, Left>;
-using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold, Departed>;
+                              GetRoster, Enrolled, Pass, LastClaim, Reprieve, Left, Recorded>;
+using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold, Departed, GetStep>;
 using OnlyForStartup = mp_list<Roster>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way, Parcel, Receipt>;
 using ForAgents = boost::mp11::mp_append<OnlyForAgents, AlsoForAgents>;

@@ -16,6 +16,7 @@
 #include "membership/ids.h"
 #include "membership/lane.h"
 #include "membership/lease.h"
+#include "membership/mapping.h"
 #include "membership/site_record.h"
 
 namespace ff {
@@ -139,6 +140,7 @@ struct Membership {
   std::shared_ptr<const Panels> panels = std::make_shared<Panels>();
   std::shared_ptr<const Blocks> blocks{};  // Null stands for none.
   SiteRecord site_record{};
+  ShardMapping mapping{};
 
   // It has been removed, and nothing is left of it.
   bool is_closed(SiteId site) const {
@@ -195,6 +197,6 @@ struct ForgetHost {  // Frees the host's claims, and removes it from Membership:
   NodeId host = NodeId::kNone;
   bool only_lapses = false;  // It stays there, since its UDP flows may not have ended.
 };
-using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, DealPanels, ChangeRoll>;
+using MembershipChange = std::variant<Reseat, RetireHost, ForgetHost, DealPanels, ChangeRoll, AdvanceMove>;
 
 }  // namespace ff

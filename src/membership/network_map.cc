@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <stdexcept>
 
 #include "membership/site_set.h"
@@ -100,19 +101,55 @@ template class SiteRanges<uint32_t>;
 template class SiteRanges<__uint128_t>;
 
 // A forwarder sits in runs of neighbouring shards, so dealing them in turn gives each a part of every pool.
-NetworkMap::Contents NetworkMap::lay_out(std::span<const MappedNetwork> networks,
-                                         std::vector<Service> covered, uint32_t shards) {
-  SiteSet named;
-  for (const MappedNetwork& network : networks) named.add(network.site);
+std::vector<std::vector<ShardId>> pools_for(SiteSet named, uint32_t shards, std::span<const SiteId> near) {
   std::vector<std::vector<ShardId>> pools(std::bit_width(named.bits()));
   const size_t each = shards * size_t{3} / 4 / std::max<size_t>(named.size(), 1);
-  size_t dealt = 0;
-  for (size_t turn = 0; turn < each; ++turn) {
+  std::vector<ShardId> left(shards);
+  std::iota(left.begin(), left.end(), 0);
+  size_t lacking = 0;
+  for (size_t site = 0; site < pools.size(); ++site) {
+    if (!named.has(static_cast<SiteId>(site))) continue;
+    std::vector<ShardId> own;
+    std::ranges::copy_if(left, std::back_inserter(own),
+                         [&](ShardId shard) { return shard < near.size() && near[shard] == site; });
+    const size_t kept = std::min(own.size(), each);
+    for (size_t place = 0; place < kept; ++place) pools[site].push_back(own[place * own.size() / kept]);
+    std::erase_if(left, [&](ShardId shard) { return std::ranges::binary_search(pools[site], shard); });
+    lacking += each - kept;
+  }
+  for (size_t dealt = 0; dealt < lacking;) {
     for (size_t site = 0; site < pools.size(); ++site) {
-      if (named.has(static_cast<SiteId>(site))) pools[site].push_back(static_cast<ShardId>(dealt++ * 4 / 3));
+      if (named.has(static_cast<SiteId>(site)) && pools[site].size() < each)
+        pools[site].push_back(left[dealt++ * left.size() / lacking]);
     }
   }
-  return {std::move(covered), shards, std::move(pools), Ipv4Ranges::of(networks), Ipv6Ranges::of(networks)};
+  for (std::vector<ShardId>& pool : pools) std::ranges::sort(pool);
+  return pools;
+}
+
+std::vector<SiteId> places_of_shards(const NetworkMap* latest, const Panels& panels) {
+  std::vector<SiteId> places(latest != nullptr ? latest->contents().shards : panels.table.size(),
+                             kUnknownNetwork);
+  const auto has_pool = [&](SiteId site) {
+    return latest != nullptr && site < latest->contents().pools.size() &&
+           !latest->contents().pools[site].empty();
+  };
+  for (ShardId shard = 0; SiteId & place : places) {
+    if (const std::optional<SiteId> anchor = panels.anchor(shard); anchor && !has_pool(*anchor))
+      place = *anchor;
+    if (latest != nullptr) place = latest->owner_of(shard).value_or(place);
+    ++shard;
+  }
+  return places;
+}
+
+NetworkMap::Contents NetworkMap::lay_out(std::span<const MappedNetwork> networks,
+                                         std::vector<Service> covered, uint32_t shards,
+                                         std::span<const SiteId> near) {
+  SiteSet named;
+  for (const MappedNetwork& network : networks) named.add(network.site);
+  return {std::move(covered), shards, pools_for(named, shards, near), Ipv4Ranges::of(networks),
+          Ipv6Ranges::of(networks)};
 }
 
 NetworkMap::NetworkMap(Contents contents)

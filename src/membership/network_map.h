@@ -1,12 +1,13 @@
 // A new connection waits for the votes of its shard's panel, and a hash may put that panel on another
 // continent. So an operator may say where each network's players come in. Their tuples then fall into shards
-// that this site anchors. A wrong entry costs only time, but all nodes must have the same map.
+// that this site anchors. A wrong entry costs only time. mapping.h says how a map comes into force.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
 #include <span>
 
+#include "membership/panels.h"
 #include "membership/service_index.h"
 #include "packet/prefix.h"
 
@@ -45,6 +46,10 @@ class SiteRanges {
 using Ipv4Ranges = SiteRanges<uint32_t>;
 using Ipv6Ranges = SiteRanges<__uint128_t>;
 
+// The sites that have networks share three quarters of the shards equally, and the anchors of the rest follow
+// the weights. A shard goes to the site that it is `near` if it can, so that its panel can stay.
+std::vector<std::vector<ShardId>> pools_for(SiteSet named, uint32_t shards, std::span<const SiteId> near);
+
 class NetworkMap {
  public:
   struct Contents {
@@ -58,10 +63,8 @@ class NetworkMap {
     uint64_t digest = 0;  // Of its stored form.
   };
 
-  // For a new fabric. The sites that have networks share three quarters of the shards equally, and the
-  // anchors of the rest follow the weights.
   static Contents lay_out(std::span<const MappedNetwork> networks, std::vector<Service> covered,
-                          uint32_t shards = kShards);
+                          uint32_t shards = kShards, std::span<const SiteId> near = {});
 
   // Throws std::invalid_argument if they do not fit together.
   explicit NetworkMap(Contents contents);
@@ -89,9 +92,8 @@ class NetworkMap {
   std::vector<SiteId> owners_;  // By shard.
 };
 
-// An agent's table has room for so much of the digest. It is 0 only for no map.
-inline uint16_t mark_of(const NetworkMap* map) {
-  return map != nullptr ? static_cast<uint16_t>(1 + map->contents().digest % UINT16_MAX) : 0;
-}
+// By shard: the site whose pool has it in the `latest` map, if any. A site with no pool has the shards that
+// it anchors.
+std::vector<SiteId> places_of_shards(const NetworkMap* latest, const Panels& panels);
 
 }  // namespace ff

@@ -5,9 +5,8 @@
 #include <xxhash.h>
 
 #include <cstring>
-#include <memory>
 
-#include "membership/ids.h"
+#include "membership/mapping.h"
 #include "packet/flow.h"
 
 namespace ff {
@@ -90,39 +89,77 @@ constexpr ShardId bucket_of(uint64_t hash, size_t buckets) {
   return static_cast<ShardId>(hash >> 32 & (buckets - 1));
 }
 
-class NetworkMap;
+// A tuple's shard as a message names it: the bits in which it differs from its bucket, which are mostly none.
+enum class Shift : uint16_t {};
+
 ShardId shard_by(const NetworkMap& map, const Flow& flow, ShardId bucket);
 
 class Hasher {
  public:
-  Hasher(uint64_t seed, uint32_t shards, std::shared_ptr<const NetworkMap> networks = nullptr)
-      : seed_(seed), shards_(shards), networks_(std::move(networks)) {}
+  Hasher(uint64_t seed, uint32_t shards, ShardMapping mapping = {}) : seed_(seed), shards_(shards) {
+    follow(std::move(mapping));
+  }
+
+  // Keys that it has made before keep their shards. It never goes back a step.
+  void follow(ShardMapping mapping) {
+    if (mapping.step < mapping_.step) return;
+    mapping_ = std::move(mapping);
+    leading_ = mapping_.leading();
+  }
 
   uint64_t hash(const Flow& flow) const {
     return flow.is_v4() ? PackedFlow<4>::of(flow).hash(seed_) : PackedFlow<16>::of(flow).hash(seed_);
   }
   Key key(const Flow& flow) const {
     const uint64_t bits = hash(flow);
-    return {flow, shard_of(flow, bits), bits};
+    return {flow, shard_of(leading_, flow, bits), bits};
   }
+  // A home keeps a vote in the shard that it was asked for, whatever its own map says.
+  Key key(const Flow& flow, ShardId shard) const { return {flow, shard, hash(flow)}; }
+  Key key(const Flow& flow, Shift shift) const {
+    const uint64_t bits = hash(flow);
+    return {flow, bucket_of(bits ^ uint64_t{static_cast<uint16_t>(shift)} << 32, shards_), bits};
+  }
+  Shift shift_of(const Key& key) const {
+    return static_cast<Shift>(key.shard ^ bucket_of(key.hash, shards_));
+  }
+
+  // Rule 15. While a tuple moves it has a second shard. Otherwise this is its only one.
+  ShardId second_shard(const Key& first) const {
+    return mapping_.is_joint() ? shard_of(mapping_.trailing(), first.flow, first.hash) : first.shard;
+  }
+  void each_key(const Flow& flow, auto&& visit) const {
+    const Key first = key(flow);
+    visit(first);
+    if (const ShardId second = second_shard(first); second != first.shard)
+      visit(Key{flow, second, first.hash});
+  }
+  // The shard is none of the tuple's.
+  bool is_stray(const Flow& flow, ShardId shard) const {
+    const Key first = key(flow);
+    return first.shard != shard && second_shard(first) != shard;
+  }
+
   // It copies no tuple, which would have to wait for the narrow stores of one that has just been decoded.
   Spot spot(const Flow& flow) const {
     const uint64_t bits = hash(flow);
-    return {static_cast<uint32_t>(bits), shard_of(flow, bits), flow.is_v4()};
+    return {static_cast<uint32_t>(bits), shard_of(leading_, flow, bits), flow.is_v4()};
   }
   uint64_t seed() const { return seed_; }
   uint32_t shards() const { return shards_; }
-  const NetworkMap* networks() const { return networks_.get(); }
+  const ShardMapping& mapping() const { return mapping_; }
+  const NetworkMap* networks() const { return leading_; }
 
  private:
-  ShardId shard_of(const Flow& flow, uint64_t bits) const {
+  ShardId shard_of(const NetworkMap* map, const Flow& flow, uint64_t bits) const {
     const ShardId bucket = bucket_of(bits, shards_);
-    return networks_ ? shard_by(*networks_, flow, bucket) : bucket;
+    return map != nullptr ? shard_by(*map, flow, bucket) : bucket;
   }
 
   uint64_t seed_;
   uint32_t shards_;
-  std::shared_ptr<const NetworkMap> networks_;
+  const NetworkMap* leading_ = nullptr;
+  ShardMapping mapping_;
 };
 
 }  // namespace ff

@@ -28,8 +28,8 @@ template <typename Item, bool kOnePerFlow>
 class Pending {
  public:
   // `hasher` has made every key.
-  explicit Pending(Hasher hasher, uint64_t first_id = 1)
-      : hasher_(std::move(hasher)), groups_(first_id / kGroupIds), next_id_(first_id) {}
+  explicit Pending(const Hasher& hasher, uint64_t first_id = 1)
+      : hasher_(hasher.seed(), hasher.shards()), groups_(first_id / kGroupIds), next_id_(first_id) {}
 
   size_t size() const { return size_; }
 

@@ -1,4 +1,4 @@
-"""A fabric that is founded with a map of its players' networks."""
+"""A fabric with a map of its players' networks, from its founding or from later on."""
 
 import shutil
 from pathlib import Path
@@ -42,7 +42,7 @@ def mapped(files: Fabric) -> Fabric:
 
 def kept_copy(fabric: Fabric, node: str) -> Path:
     role = node.split("-")[1]
-    return Path(fabric.folder / fabric.config(node)[role]["state_dir"] / "networks")
+    return Path(fabric.folder / fabric.config(node)[role]["state_dir"] / "networks-1")
 
 
 def servers(fabric: Fabric) -> list[str]:
@@ -66,25 +66,61 @@ def test_every_node_has_the_map_and_status_counts_the_openings(mapped: Fabric) -
     )
 
 
-def test_a_map_can_be_corrected_only_until_a_node_joins(files: Fabric) -> None:
+def test_a_map_can_be_corrected_before_a_node_joins(files: Fabric) -> None:
     start_etcd(files)
     assert "networks.txt:5: line 3 gives" in apply(files, MAP + "10.0.0.0/8 west\n", status=2)
     assert "Nothing was written" in apply(files, MAP, "--dry-run")
     assert files.stored() == {}
     apply(files, "10.0.0.0/8 west\n")
-    apply(files, MAP)
+    assert "founded" in apply(files, MAP)
     assert len(files.stored("networks/")) == 1
     start_nodes(files)
     before = files.stored("networks/"), files.ask("networks", "show")
-    assert "nodes have joined" in apply(files, "10.0.0.0/8 west\n", status=1)
     assert "has it already" in apply(files, MAP)
     assert (files.stored("networks/"), files.ask("networks", "show")) == before
 
 
-def test_a_running_fabric_with_no_map_takes_none(fabric: Fabric) -> None:
-    assert "nodes have joined" in apply(fabric, MAP, status=1)
-    assert fabric.stored("networks/") == {}
+def stage(fabric: Fabric) -> str:
+    return str(fabric.ask("networks", "show")["stage"])
+
+
+def test_a_running_fabric_takes_a_first_map_and_another(fabric: Fabric) -> None:
     assert fabric.ask("status")["mapped_openings"] is None
+    before, plain = servers(fabric), shards(fabric)
+    assert "It is in force" in apply(fabric, MAP)
+    eventually(lambda: all(fabric.status(node)["networks_stage"] == "settled" for node in fabric.nodes))
+    first = shards(fabric)
+    assert first != plain
+
+    # The next move outlives its command, a silent host, and a loss of etcd with every node.
+    fabric.kill("east-agent")
+    other = MAP.replace("/32 west", "/32 east") + "11.0.0.0/8 west\n"
+    assert "goes on by itself" in apply(fabric, other, "--timeout", "0", status=1)
+    eventually(lambda: "at the stage staged, and waits for east/host0" in fabric.run("status"))
+    assert stage(fabric) == "staged"
+    fabric.start("east-agent")
+    eventually(lambda: stage(fabric) != "staged")
+    fabric.kill("etcd", *fabric.nodes)
+    start_etcd(fabric)
+    start_nodes(fabric)
+    apply(fabric, other)
+    assert stage(fabric) == "settled"
+    assert len(fabric.stored("networks/")) == 1
+    assert servers(fabric) == before
+    assert shards(fabric) != first
+
+
+def test_learning_needs_proof_of_an_address_and_every_site(fabric: Fabric) -> None:
+    file = fabric.folder / "learnt.txt"
+    servers(fabric)
+    assert "no host has an open TCP connection" in fabric.run("networks", "learn", file, status=1)
+    assert "no host has an open connection" in fabric.run("networks", "learn", file, "--trust-udp", status=1)
+    fabric.run("site", "drain", "east", "--force")
+    assert "east is drained" in fabric.run("networks", "learn", file, status=1)
+    fabric.run("site", "undrain", "east")
+    fabric.kill("central-forwarder")
+    eventually(lambda: "central is dark" in fabric.run("networks", "learn", file, status=1))
+    assert not file.exists()
 
 
 def test_nodes_restart_and_hand_over_with_it_and_need_no_etcd(mapped: Fabric) -> None:
@@ -102,18 +138,19 @@ def test_nodes_restart_and_hand_over_with_it_and_need_no_etcd(mapped: Fabric) ->
     eventually(lambda: {mapped.status(node)["networks"] for node in mapped.nodes} == {digest})
 
 
-def test_an_agent_whose_copy_is_damaged_serves_only_once_it_has_read_the_map_again(mapped: Fabric) -> None:
+def test_an_agent_whose_copy_is_damaged_takes_no_players_until_it_has_read_the_map(mapped: Fabric) -> None:
     port = mapped.player_of("east")
     copy = kept_copy(mapped, "east-agent")
     whole = copy.read_bytes()
     mapped.kill("etcd", "east-agent")
     copy.write_bytes(whole.replace(b"7777", b"7778"))
     mapped.start("east-agent")
-    eventually(lambda: "etcd is unavailable" in mapped.log("east-agent"))
-    assert "with a kept table" not in mapped.log("east-agent")
-    mapped.start_etcd()
     eventually(lambda: "with a kept table" in mapped.log("east-agent"))
     assert mapped.play(port)[0] == "east"
+    eventually(lambda: mapped.status("west-forwarder")["hosts_accepting"] == 2)
+    assert "east" not in [mapped.play(port)[0] for port in range(20000, 20012)]
+    mapped.start_etcd()
+    eventually(lambda: mapped.status("west-forwarder")["hosts_accepting"] == 3)
     assert copy.read_bytes() == whole
 
 

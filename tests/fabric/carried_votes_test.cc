@@ -101,7 +101,9 @@ class CarriedVotes : public testing::TestWithParam<uint32_t> {
     for (const ShardId shard : shards()) {
       votes.table().select(
           shard, [](const Vote&) { return true; },
-          [&](const auto& flow, const Vote& vote) { all.push_back(votes.listed(flow.unpack(), vote)); });
+          [&](const auto& flow, const Vote& vote) {
+            all.push_back(votes.listed(shard, flow.unpack(), vote));
+          });
       votes.list_tombstones(
           shard, [](NodeId) { return true; },
           [&](const msg::Listed& tombstone) { all.push_back(tombstone); });

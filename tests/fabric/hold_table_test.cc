@@ -64,8 +64,9 @@ TEST(HoldTableTest, ListsEachShardByItsMapAndOpensWithNoOther) {
   const Service covered{
       .addresses = {mapped.service.address}, .protocols = {Protocol::kTcp}, .ports = {{1, 65535}}};
   Settings settings = plain;
-  settings.networks = std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, {covered}, plain.shards));
-  const Hasher hasher(settings.keys.hash_seed, settings.shards, settings.networks);
+  settings.mapping = ShardMapping::founded_with(
+      std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, {covered}, plain.shards)));
+  const Hasher hasher(settings.keys.hash_seed, settings.shards, settings.mapping);
   std::vector<fuzzing::TableMemory> memory(HoldTable::bytes_for(settings) / sizeof(fuzzing::TableMemory) + 1);
   const MutableBytes bytes(reinterpret_cast<uint8_t*>(memory.data()), HoldTable::bytes_for(settings));
   const auto expect_whole_lists = [&](HoldTable&& table) {
@@ -84,7 +85,11 @@ TEST(HoldTableTest, ListsEachShardByItsMapAndOpensWithNoOther) {
   expect_whole_lists(std::move(first));
   expect_whole_lists(HoldTable(bytes, settings, {.owner = NodeId{4}}, std::move(preview)));
   expect_whole_lists(HoldTable(bytes, settings, {.owner = NodeId{4}}));
-  EXPECT_THROW(HoldTable(bytes, plain, {.owner = NodeId{4}}), std::runtime_error);
+  HoldTable with_no_copy(bytes, plain, {.owner = NodeId{4}});
+  EXPECT_FALSE(with_no_copy.has_its_maps());
+  with_no_copy.follow(settings.mapping);
+  EXPECT_TRUE(with_no_copy.has_its_maps());
+  expect_whole_lists(std::move(with_no_copy));
 }
 
 }  // namespace

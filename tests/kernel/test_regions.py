@@ -1,14 +1,17 @@
-"""A real client's first answer, with and without a map of the players' networks."""
+"""A real client's first answer, before and after the fabric learns and applies a map of networks."""
 
+import json
 import socket
 import statistics
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import ECHO_PORT, Lab
+from harness import ECHO_PORT, PROGRAM, Lab, assert_echoes, read_greeting, wait_until
 from running_clock import running_time
+from stalls import STRICT
 
+FAMILIES = [socket.AF_INET, socket.AF_INET6]
 FAR_MS = 160
 # The players come in at the first site, which has one neighbour. Three other sites lie together far away, so
 # three shards in five have no voter in the players' region.
@@ -38,22 +41,39 @@ def first_answer_ms(lab: Lab, family: int, kind: int, clock: Callable[[], float]
         return (clock() - began) * 1000
 
 
-def first_answers_ms(folder: Path, topology: str, clock: Callable[[], float]) -> list[float]:
-    folder.mkdir()
-    with Lab(folder, topology=topology) as lab:
+def first_answers_ms(lab: Lab, clock: Callable[[], float]) -> list[float]:
+    return [
+        first_answer_ms(lab, family, kind, clock)
+        for family in FAMILIES * 12
+        for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM)
+    ]
+
+
+def test_a_learnt_map_comes_into_force_and_a_player_then_waits_for_no_far_site(tmp_path: Path) -> None:
+    with Lab(tmp_path, topology=WORLD) as lab:
         lab.serve_echo([(0, 0), (1, 0)])
-        return [
-            first_answer_ms(lab, family, kind, clock)
-            for family in [socket.AF_INET, socket.AF_INET6] * 12
-            for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM)
-        ]
-
-
-def test_with_a_map_a_player_waits_for_no_far_site(tmp_path: Path) -> None:
-    # A standstill of the machine must not shorten the first waits, nor lengthen the second.
-    plain = first_answers_ms(tmp_path / "plain", WORLD, time.monotonic)
-    mapped = first_answers_ms(tmp_path / "mapped", WORLD + "network_map = true\n", running_time)
-    print(f"medians: {statistics.median(plain):.0f} ms with no map, {statistics.median(mapped):.0f} with one")
+        # A standstill of the machine must not shorten the first waits, nor lengthen the second.
+        plain = first_answers_ms(lab, time.monotonic)
+        players = [lab.connect(family) for family in FAMILIES * 4]
+        for player in players:
+            read_greeting(player)
+        file, config = tmp_path / "networks.txt", ("--config", lab.info["config"])
+        learnt = json.loads(lab.run("router", PROGRAM, "networks", "learn", file, "--json", *config))
+        assert (learnt["networks"], learnt["at_usual_site"]) == (len(FAMILIES), 1)
+        applying = lab.start("router", PROGRAM, "networks", "apply", file, *config)
+        moving = []
+        while applying.poll() is None:
+            moving.append(first_answer_ms(lab, socket.AF_INET, socket.SOCK_STREAM, time.monotonic))
+            assert_echoes(players[len(moving) % len(players)], 100)
+            time.sleep(0.05)
+        assert "It is in force" in str(applying.stdout.read())
+        wait_until(lambda: lab.forwarder_statuses(0)[0]["panels_in_place"], "the panels are in place")
+        mapped = first_answers_ms(lab, running_time)
+        for player in players:
+            assert_echoes(player, 100)
+            player.close()
+    print("medians before, during and after:", [round(statistics.median(w)) for w in (plain, moving, mapped)])
     # With no map 29 of the 48 are due to be slow, and fewer than 14 once in 250,000 runs.
     assert sum(wait >= FAR_MS for wait in plain) >= 14, plain
     assert sum(wait >= FAR_MS for wait in mapped) < 14, mapped
+    assert not STRICT or float("inf") not in moving

@@ -77,10 +77,27 @@ TEST(NetworkMap, AMappedTupleFallsEvenlyIntoItsSitesShardsAndEachShardNamesItsBu
   }
 }
 
+TEST(NetworkMap, ALaterOneKeepsEachShardWhereItsPanelIs) {
+  Panels panels{.table = PanelTable(kShards), .are_partial = true};
+  for (size_t shard = 0; shard < kShards; ++shard)
+    panels.table[shard].anchor = static_cast<SiteId>(shard / 7 % 3);
+  std::vector<MappedNetwork> networks;
+  for (SiteId site = 0; site < 3; ++site) networks.push_back({Prefix::host(IpAddress::v4(site)), site});
+  const NetworkMap first(NetworkMap::lay_out(networks, {}, kShards, places_of_shards(nullptr, panels)));
+  for (SiteId site = 0; site < 3; ++site) {
+    EXPECT_EQ(first.contents().pools[site].size(), kShards / 4);
+    for (const ShardId shard : first.contents().pools[site]) ASSERT_EQ(panels.anchor(shard), site);
+  }
+  for (ShardPanel& panel : panels.table) panel.anchor = 1;
+  EXPECT_EQ(NetworkMap::lay_out(networks, {}, kShards, places_of_shards(&first, panels)).pools,
+            first.contents().pools);
+}
+
 TEST(NetworkMap, AnyOtherTupleKeepsTheShardThatItHasWithNoMap) {
   const std::vector<MappedNetwork> networks{{*Prefix::parse("10.0.0.0/8"), 2}};
   const Hasher mapped(7, kShards,
-                      std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, game_on_port_7000())));
+                      ShardMapping::founded_with(
+                          std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, game_on_port_7000()))));
   const Hasher plain(7, kShards);
   const IpAddress known = networks[0].prefix.address;
   size_t moved = 0;

@@ -17,7 +17,8 @@ inline Plan plan_with(const std::vector<size_t>& forwarders, Duration one_way = 
   Plan plan = draw_plan(random, Kind::kStall);
   plan.settings.sites = forwarders.size();
   plan.settings.shards = 8;
-  plan.settings.networks = nullptr;
+  plan.settings.mapping = {};
+  plan.later_maps.clear();
   plan.settings.panels = {.copies = kMaxSites};
   Service& service = plan.settings.services.front();
   service = {service.name, service.addresses, service.protocols, service.ports};

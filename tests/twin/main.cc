@@ -59,8 +59,8 @@ sim::Plan plan_of(const Scenario& scenario, const Layout& layout) {
                  .routes_outlast_pauses = true};  // The drill's router takes them away itself.
   plan.host_settings.emplace(settings_of(Role::kAgent)).max_flows = most_holds(scenario, layout);
   if (topology.network_map) {
-    plan.host_settings->networks = plan.settings.networks =
-        std::make_shared<NetworkMap>(NetworkMap::lay_out(networks_of(scenario), plan.settings.services));
+    plan.host_settings->mapping = plan.settings.mapping = ShardMapping::founded_with(
+        std::make_shared<NetworkMap>(NetworkMap::lay_out(networks_of(scenario), plan.settings.services)));
   }
   plan.sites.assign(topology.sites,
                     {.forwarders = 0, .hosts = 0, .delay_to = std::vector(topology.sites, kWithinASite)});

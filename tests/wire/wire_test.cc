@@ -135,9 +135,9 @@ TEST(Codec, TheFormatIsStable) {
   Writer writer;
   msg::write(writer, msg::Propose{1, kTcp4, NodeId{300}, Ballot{5}, 7, Revision{9}});
   msg::write(writer, msg::Release{kTcp4, NodeId{2}, Ballot{4}, true});
-  const std::vector<uint8_t> expected{15, 2,   0,    192,  0, 2,    7,    0x9c, 0x40, 198, 51, 100,
-                                      1,  1,   0xbb, 0xac, 2, 10,   7,    9,    0,    0,   0,  19,
-                                      4,  192, 0,    2,    7, 0x9c, 0x40, 2,    1,    1};
+  const std::vector<uint8_t> expected{15, 2, 0,    192,  0, 2,  7,    0x9c, 0x40, 198, 51, 100,
+                                      1,  1, 0xbb, 0xac, 2, 10, 7,    9,    0,    0,   0,  0,
+                                      19, 4, 192,  0,    2, 7,  0x9c, 0x40, 2,    1,   1};
   EXPECT_TRUE(std::ranges::equal(writer.bytes(), expected));
 }
 

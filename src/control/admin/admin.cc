@@ -1,5 +1,7 @@
 #include "control/admin/admin.h"
 
+#include <absl/strings/numbers.h>
+
 #include "control/admin/busiest.h"
 #include "control/admin/own_verdicts.h"
 #include "control/admin/status_page.h"
@@ -203,6 +205,15 @@ void Admin::serve_busiest(AdminServer::Reply reply) {
   });
 }
 
+void Admin::serve_networks(const AdminRequest& request, AdminServer::Reply reply) {
+  size_t from = 0;
+  if (request.query.contains("from") && !absl::SimpleAtoi(request.query.at("from"), &from))
+    return reply({400, "Expected /networks[?from=NUMBER]\n"});
+  ask([this, from, reply = std::move(reply)](const Inspector& inspector) {
+    background_.post([reply, slice = inspector.entrances(from)] { reply(json_response(slice.to_json())); });
+  });
+}
+
 void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
   static const std::map<std::string, AdminResponse (*)(const json&)> kViews{{"/", page_response},
                                                                             {"/status", json_response},
@@ -216,6 +227,8 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
     serve_flow(request, std::move(reply));
   } else if (request.path == "/busiest" && claims_) {
     serve_busiest(std::move(reply));
+  } else if (request.path == "/networks" && claims_) {
+    serve_networks(request, std::move(reply));
   } else if (request.path == "/server-id" && claims_) {
     serve_server_id(request, std::move(reply));
   } else if (request.path == "/targets" && !claims_ && copy_) {
@@ -234,7 +247,7 @@ void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {
     reply({404,
            "This port serves GET /, /status, /ready, /metrics, /flow and /endings, and POST /reload and "
            "/handover; a forwarder's also GET /targets; an "
-           "agent's also GET /busiest, /claims and /server-id, and POST /claim and /release.\n"});
+           "agent's also GET /busiest, /networks, /claims and /server-id, and POST /claim and /release.\n"});
   }
 }
 

@@ -10,6 +10,7 @@
 #include "control/admin/handover_watch.h"
 #include "control/admin/node_status.h"
 #include "control/admin/server.h"
+#include "control/entrances.h"
 
 namespace ff {
 
@@ -20,6 +21,7 @@ struct Inspector {
   std::function<nlohmann::json(const Flow&)> flow;
   std::vector<const EndingLog*> endings;
   std::function<HostSample()> sample;
+  std::function<Entrances(size_t from)> entrances;
 };
 
 class Admin {
@@ -45,6 +47,7 @@ class Admin {
   void serve_endings(const AdminRequest& request, AdminServer::Reply reply);
   void serve_server_id(const AdminRequest& request, AdminServer::Reply reply);
   void serve_targets(AdminServer::Reply reply);
+  void serve_networks(const AdminRequest& request, AdminServer::Reply reply);
   void serve_busiest(AdminServer::Reply reply);
   void serve_reload(const AdminRequest& request, const AdminServer::Reply& reply);
   void look_for_events();

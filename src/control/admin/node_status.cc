@@ -64,7 +64,7 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
   json keys = json::array();
   for (const ClusterKey& key : config.settings.keys.cluster) keys.push_back(fingerprint(key));
   const bool agent = config.role == Role::kAgent;
-  const auto networks = control.registry.networks.value_or(nullptr);
+  const auto networks = control.registry.maps.leading();
   return {{"role", agent ? "agent" : "forwarder"},
           {"name", node_name(config)},
           {"version", FLOWFABRIC_VERSION},
@@ -83,7 +83,8 @@ json common_json(const NodeInfo& self, const Counters& counters, const ControlSt
           {"service_difference", control.registry.service_difference},
           {"services_version", config.settings.service_change.version},
           {"services_proposed", !config.settings.service_change.proposed.empty()},
-          {"networks", networks ? fmt::format("{:016x}", networks->name.digest) : ""},
+          {"networks", networks ? fmt::format("{:016x}", networks->digest) : ""},
+          {"networks_stage", kMoveStageNames[static_cast<size_t>(control.registry.maps.stage())]},
           {"keys", keys},
           {"max_flows", config.settings.max_flows},
           {"flow_log_left_out", control.lines_left_out},
@@ -197,11 +198,11 @@ json node_names(const std::vector<NodeId>& nodes, const ControlStatus& control) 
 }
 
 // etcd keeps no name of a retired host.
-json awaited_hosts(const ForwarderStatus& status, const ControlStatus& control) {
-  json names = node_names(status.awaited_hosts, control);
+json awaited_names(const std::vector<NodeId>& sorted, const ControlStatus& control) {
+  json names = node_names(sorted, control);
   if (!control.registry.membership) return names;
   for (const Retirement& retirement : control.registry.membership->retired) {
-    if (std::ranges::binary_search(status.awaited_hosts, retirement.host))
+    if (std::ranges::binary_search(sorted, retirement.host))
       names.push_back(fmt::format("retired node {}", fmt::underlying(retirement.host)));
   }
   return names;
@@ -266,7 +267,8 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"closed_forwarders", status.closed_forwarders},
                  {"suspect_nodes", status.suspect_nodes},
                  {"dead_nodes", status.dead_nodes},
-                 {"awaited_hosts", awaited_hosts(status, control)},
+                 {"awaited_hosts", awaited_names(status.awaited_hosts, control)},
+                 {"move_awaits", awaited_names(status.move_awaits, control)},
                  {"broken_paths", node_names(status.broken_paths, control)},
                  {"packet_path", status.in_kernel ? "kernel" : "user_space"},
                  {"unheard_tunnels", node_names(status.unheard_tunnels, control)},

@@ -140,7 +140,7 @@ struct Config {
   std::filesystem::path forwarder_state_dir;
   uint64_t ledger = 0;                     // Its id, once the forwarder has opened one there.
   std::optional<Endpoint> former_address;  // An agent's, while the others may still send there.
-  uint16_t table_networks = 0;             // The mark of the map that an agent's kept table has, if any.
+
   RoutingConfig routing;
   uint16_t thread = 0;  // These two come from thread_config(), not from the file.
   uint16_t threads = 1;

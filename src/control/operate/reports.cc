@@ -87,11 +87,11 @@ json broken_paths(const Survey& survey) {
   return paths;
 }
 
-// The silent hosts that hold up the rebuild of any forwarder in reach.
-json awaited_hosts(const Survey& survey) {
+// Those that hold up a rebuild or a move, by any forwarder in reach.
+json awaited_nodes(const Survey& survey, const char* list) {
   std::set<std::string> hosts;
   const auto add = [&](const json& status) {
-    for (const json& host : field(status, "awaited_hosts")) hosts.insert(host.get<std::string>());
+    for (const json& host : field(status, list)) hosts.insert(host.get<std::string>());
   };
   add(survey.view);
   for (const SurveyedSite& site : survey.sites) {
@@ -184,7 +184,9 @@ json fabric_report(const Survey& survey) {
           {"hosts", field(survey.view, "hosts")},
           {"hosts_accepting", field(survey.view, "hosts_accepting")},
           {"broken_paths", broken_paths(survey)},
-          {"awaited_hosts", awaited_hosts(survey)},
+          {"awaited_hosts", awaited_nodes(survey, "awaited_hosts")},
+          {"networks_stage", field(survey.view, "networks_stage")},
+          {"move_awaits", awaited_nodes(survey, "move_awaits")},
           {"crowded_tables", crowded_tables(survey)},
           {"can_lose_a_site", verdict},
           {"reason", reason ? json(*reason) : json()}};

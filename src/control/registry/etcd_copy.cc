@@ -42,7 +42,8 @@ void EtcdCopy::note(const etcd::Entry& change) {
   revision_ = change.modified;
   if (!change.exists()) return void(entries_.erase(change.key));
   entries_[change.key] = {change.value, change.modified};
-  if (change.modified > last_write_.modified) last_write_ = change;
+  // A part of a map comes with no value.
+  if (!change.value.empty() && change.modified > last_write_.modified) last_write_ = change;
 }
 
 void EtcdCopy::replace(const std::vector<etcd::Entry>& entries, EtcdRevision revision) {

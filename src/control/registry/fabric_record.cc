@@ -36,22 +36,9 @@ std::string encode(const FabricRecord& fabric) {
                   {"wire_version", fabric.wire_version},
                   {"keys", fabric.keys}});
   }
-  if (const std::optional<MapName>& map = fabric.networks) {
-    value["format"] = kMappedFormat;
-    value["networks"] = {{"version", map->version}, {"digest", map->digest}, {"parts", map->parts}};
-  }
+  if (fabric.is_mapped) value["format"] = kMappedFormat;
   return value.dump();
 }
-
-namespace {
-
-std::optional<MapName> map_named_in(const json& fabric) {
-  if (!fabric.contains("networks")) return std::nullopt;
-  const json& map = fabric["networks"];
-  return MapName{stored::read_bounded(map.at("version"), 1), map.at("digest"), map.at("parts")};
-}
-
-}  // namespace
 
 FabricRecord decode_fabric(const etcd::Entry& entry) {
   return stored::decode(
@@ -68,7 +55,7 @@ FabricRecord decode_fabric(const etcd::Entry& entry) {
                             etcd::read_list(value, "keys"),
                             value.value("loss_was_seen", false),
                             etcd::read_list(value, "removed_services"),
-                            map_named_in(value)};
+                            value["format"] == kMappedFormat};
       },
       kMappedFormat);
 }

@@ -13,17 +13,8 @@ constexpr int kSkippingFormat = 2;
 // Of the fabric's record once it names the wire's version, which bars the programs that would not check it.
 constexpr int kVersionedFormat = 3;
 
-// Of the fabric's record if it names a map of networks, which bars the programs that would drop that.
+// Of the fabric's record once it has had a map of networks, which bars the programs that would ignore that.
 constexpr int kMappedFormat = 4;
-
-// Names a map of the players' networks: see network_record.h.
-struct MapName {
-  uint32_t version = 1;  // The first is the one that the fabric was founded with.
-  uint64_t digest = 0;
-  size_t parts = 0;
-
-  bool operator==(const MapName&) const = default;
-};
 
 // The fingerprints of a key file's keys, the signing one first.
 using KeyNames = std::vector<std::string>;
@@ -44,7 +35,7 @@ struct FabricRecord {
   bool loss_was_seen = false;
   // The latest that `service update` has removed or renamed. Only it can add them again.
   std::vector<std::string> removed_services{};
-  std::optional<MapName> networks{};
+  bool is_mapped = false;
 
   // They then have a record of their own, and those in the nodes' files no longer count.
   bool has_applied_services() const { return services.empty(); }

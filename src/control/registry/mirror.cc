@@ -105,6 +105,10 @@ void Mirror::apply(const etcd::Entry& change) {
     case KeySpace::Kind::kSites:
       adopt(decode_site_record(change));
       break;
+    case KeySpace::Kind::kMaps:
+      maps_ = decode_map_record(change);
+      note(maps_.since);
+      break;
     case KeySpace::Kind::kOther:
       break;
   }

@@ -30,6 +30,8 @@ class Mirror {
   std::shared_ptr<const Membership> snapshot();
 
   const SiteRecord& site_record() const { return site_record_; }
+  // A snapshot has none of its maps: see node_maps.h.
+  const MapRecord& maps() const { return maps_; }
   Revision revision() const { return revision_; }
   EtcdRevision etcd_revision() const { return etcd_revision_; }
   const Drains& drains(SiteId site) const { return sites_[site].drains; }
@@ -68,6 +70,7 @@ class Mirror {
   EtcdRevision etcd_revision_ = EtcdRevision::kNone;
   bool skips_revisions_ = false;
   SiteRecord site_record_;
+  MapRecord maps_;
   std::vector<Site> sites_;
   std::map<NodeId, Retirement> retired_;
   Claims claims_;

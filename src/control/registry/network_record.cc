@@ -1,9 +1,7 @@
 #include "control/registry/network_record.h"
 
-#include <spdlog/spdlog.h>
-
-#include <fstream>
 #include <mutex>
+#include <thread>
 
 #include "table/key.h"
 
@@ -11,6 +9,7 @@ namespace ff {
 namespace {
 
 constexpr size_t kMapPartBytes = 256 << 10;  // Well within etcd's limit for a request.
+constexpr size_t kMostMapParts = 120;        // A transaction has 128 steps at most.
 
 std::string key_of_part(const KeySpace& keys, const MapName& name, size_t part) {
   return fmt::format("{}{:016x}/{}", keys.networks(), name.digest, part);
@@ -65,7 +64,61 @@ NetworkMap decode_map(const std::string& bytes, uint64_t digest) {
   });
 }
 
+struct MapsInMemory {
+  std::mutex mutex;
+  std::map<uint64_t, std::weak_ptr<const StoredMap>> by_digest;
+};
+
+MapsInMemory& maps_in_memory() {
+  static MapsInMemory maps;
+  return maps;
+}
+
+nlohmann::json json_of(const std::optional<MapName>& name) {
+  return name ? nlohmann::json{{"digest", name->digest}, {"parts", name->parts}} : nlohmann::json();
+}
+
+std::optional<MapName> map_name_in(const nlohmann::json& value) {
+  if (value.is_null()) return std::nullopt;
+  return MapName{value.at("digest"), stored::read_bounded(value.at("parts"), kMostMapParts)};
+}
+
+// Each part also goes to every forwarder's watch, where changes of the membership wait behind it. Returns
+// the condition that they are all still there.
+etcd::Txn write_parts(Store& store, const StoredMap& stored, size_t forwarders) {
+  etcd::Txn all_there;
+  for (size_t part = 0; part < stored.name.parts; ++part) {
+    const std::string key = key_of_part(store.keys(), stored.name, part);
+    const etcd::Txn reading = etcd::Txn().read(key).large();
+    etcd::Entry entry = store.client().run(reading).find(key);
+    if (const std::string value = part_of(stored.bytes, part); entry.value != value) {
+      entry = store.client().run(etcd::Txn(reading).put(key, value).unlogged()).find(key);
+      std::this_thread::sleep_for(kSendingAPartTakes * static_cast<int64_t>(forwarders));
+    }
+    all_there.if_modified_at(key, entry.modified);
+  }
+  return all_there;
+}
+
 }  // namespace
+
+std::string encode(const MapRecord& record, Stamp stamp) {
+  return stored::versioned(
+             {{"step", record.step}, {"map", json_of(record.map)}, {"next", json_of(record.next)}}, stamp)
+      .dump();
+}
+
+MapRecord decode_map_record(const etcd::Entry& entry) {
+  if (!entry.exists()) return {};
+  return stored::decode(entry, [&](const nlohmann::json& value) {
+    const MapRecord record{static_cast<MapStep>(stored::read_bounded(value.at("step"), UINT16_MAX)),
+                           stored::read_number(value, entry), map_name_in(value.at("map")),
+                           map_name_in(value.at("next"))};
+    stored::require(record.next.has_value() == (record.stage() != MapStage::kSettled),
+                    "a move has a next map");
+    return record;
+  });
+}
 
 std::string StoredMap::encode(const NetworkMap::Contents& contents) {
   nlohmann::json services = nlohmann::json::array();
@@ -85,51 +138,40 @@ std::string StoredMap::encode(const NetworkMap::Contents& contents) {
 }
 
 std::shared_ptr<const StoredMap> StoredMap::of(std::string bytes) {
-  static std::mutex mutex;
-  static std::weak_ptr<const StoredMap> last;
-  const std::lock_guard lock(mutex);
-  if (auto same = last.lock(); same && same->bytes == bytes) return same;
-  const MapName name{.digest = XXH3_64bits(bytes.data(), bytes.size()),
-                     .parts = (bytes.size() + kMapPartBytes - 1) / kMapPartBytes};
+  const MapName name{XXH3_64bits(bytes.data(), bytes.size()),
+                     (bytes.size() + kMapPartBytes - 1) / kMapPartBytes};
+  if (auto same = find(name)) return same;
   // NOLINTNEXTLINE(modernize-make-shared): a NetworkMap cannot be moved.
   std::shared_ptr<const StoredMap> made(new StoredMap{bytes, name, decode_map(bytes, name.digest)});
-  last = made;
+  const std::lock_guard lock(maps_in_memory().mutex);
+  std::erase_if(maps_in_memory().by_digest, [](const auto& one) { return one.second.expired(); });
+  std::weak_ptr<const StoredMap>& known = maps_in_memory().by_digest[name.digest];
+  if (auto same = known.lock()) return same;
+  known = made;
   return made;
 }
 
+std::shared_ptr<const StoredMap> StoredMap::find(const std::optional<MapName>& name) {
+  const std::lock_guard lock(maps_in_memory().mutex);
+  return name ? maps_in_memory().by_digest[name->digest].lock() : nullptr;
+}
+
 // A part at a time, so that a thousand new nodes do not each make etcd build one huge answer.
-std::shared_ptr<const StoredMap> StoredMap::fetch(Store& store, const MapName& name) {
+std::shared_ptr<const StoredMap> StoredMap::fetch(etcd::Client& client, const KeySpace& keys,
+                                                  const MapName& name) {
   std::string bytes;
   for (size_t part = 0; part < name.parts; ++part) {
-    const std::string key = key_of_part(store.keys(), name, part);
-    etcd::Entry entry = store.client().run(etcd::Txn().read(key).large().without_quorum()).find(key);
-    if (!entry.exists()) entry = store.client().run(etcd::Txn().read(key).large()).find(key);
+    const std::string key = key_of_part(keys, name, part);
+    etcd::Entry entry = client.run(etcd::Txn().read(key).large().without_quorum()).find(key);
+    if (!entry.exists()) entry = client.run(etcd::Txn().read(key).large()).find(key);
     bytes += entry.value;
     if (!entry.exists()) break;
   }
   if (XXH3_64bits(bytes.data(), bytes.size()) != name.digest) {
     throw Refused(fmt::format("the map under {} is damaged; run `flowfabric networks apply` with its file",
-                              store.keys().networks()));
+                              keys.networks()));
   }
   return of(std::move(bytes));
-}
-
-std::filesystem::path StoredMap::path_for(const Config& config) {
-  return (config.role == Role::kAgent ? config.agent.state_dir : config.forwarder_state_dir) / "networks";
-}
-
-std::shared_ptr<const StoredMap> StoredMap::kept(const Config& config, std::optional<MapName> name) {
-  std::ifstream file(path_for(config), std::ios::binary);
-  if (!file) return nullptr;
-  std::ostringstream bytes;
-  bytes << file.rdbuf();
-  try {
-    std::shared_ptr<const StoredMap> stored = of(std::move(bytes).str());
-    return stored->name == name.value_or(stored->name) ? stored : nullptr;
-  } catch (const Refused& error) {
-    spdlog::warn("{}: {}", path_for(config).string(), error.what());
-    return nullptr;
-  }
 }
 
 void StoredMap::fill_in(std::vector<etcd::Entry>& entries, const KeySpace& keys) const {
@@ -139,46 +181,65 @@ void StoredMap::fill_in(std::vector<etcd::Entry>& entries, const KeySpace& keys)
   }
 }
 
-// A node that has read an earlier record finds another identity before it follows the fabric, and ends.
-bool found_with_map(const Config& config, const StoredMap& stored, Duration patience) {
+void erase_unused_maps(Store& store) {
+  const KeySpace& keys = store.keys();
+  const etcd::Outcome read =
+      store.client().run(etcd::Txn().read(keys.map_record()).read_names_under(keys.networks()));
+  const etcd::Entry entry = read.find(keys.map_record());
+  const MapRecord record = decode_map_record(entry);
+  std::set<std::string> used{entry.key};
+  for (const std::optional<MapName>& name : {record.map, record.next}) {
+    for (size_t part = 0; name && part < name->parts; ++part) used.insert(key_of_part(keys, *name, part));
+  }
+  for (const etcd::Entry& part : read.entries) {
+    if (!used.contains(part.key))
+      store.client().run(etcd::Txn().if_modified_at(entry.key, entry.modified).erase(part.key).unlogged());
+  }
+}
+
+MapOutcome apply_map(const Config& config, const StoredMap& stored, Duration patience,
+                     std::optional<etcd::Entry> log_entry) {
+  if (stored.name.parts > kMostMapParts) throw Refused("refused: the map is too large for etcd");
   Store store(config, patience);
   const KeySpace& keys = store.keys();
-  etcd::Client& client = store.client();
-  client.check_cluster();
-  const auto while_unused = [&] {
-    return etcd::Txn()
-        .if_unwritten_since(keys.common(), EtcdRevision::kNone)
-        .if_unwritten_since(keys.hosts(), EtcdRevision::kNone);
+  store.client().check_cluster();
+  if (log_entry) store.client().log_next_write(*log_entry);
+  const auto while_unused = [&](etcd::Txn txn) {
+    for (const std::string& prefix : {keys.forwarders(), keys.fences(), keys.hosts()})
+      txn.if_unwritten_since(prefix, EtcdRevision::kNone);
+    return txn;
   };
-  const auto refuse = [] {
-    throw Refused("refused: nodes have joined this fabric, and its map of networks was fixed when it began");
-  };
-  const etcd::Outcome before =
-      client.run(while_unused().read(keys.fabric()).read_names_under(keys.networks()));
-  const etcd::Entry record = before.find(keys.fabric());
-  const bool has_it = record.exists() && decode_fabric(record).networks == stored.name;
-  if (record.exists()) check_fits(config, decode_fabric(record));
-  if (!has_it && !before.applied) refuse();
+  for (bool is_first_try = true;; is_first_try = false) {
+    const etcd::Outcome read =
+        store.read_vetted(while_unused({}).read(keys.map_record()).read_names_under(keys.forwarders()));
+    const etcd::Entry fabric_entry = read.find(keys.fabric());
+    FabricRecord fabric = fabric_entry.exists() ? decode_fabric(fabric_entry) : fabric_of(config);
+    check_fits(config, fabric);
+    require_upgraded(fabric);
+    MapRecord record = decode_map_record(read.find(keys.map_record()));
+    const bool has_it = (record.next ? record.next : record.map) == stored.name;
+    if (!has_it && record.stage() >= MapStage::kJoint)
+      throw Refused("refused: the fabric is moving to another map; run this again when that has ended");
+    if (record.step > MapStep{UINT16_MAX - 2 * kStepsOfAMove})
+      throw Refused("refused: the fabric has had too many maps");
+    if (!has_it && is_first_try) erase_unused_maps(store);
+    etcd::Txn rest = write_parts(store, stored, read.entries.size());
+    if (has_it) return MapOutcome::kHadIt;
 
-  std::set<std::string> stale;
-  for (const etcd::Entry& entry : before.entries) stale.insert(entry.key);
-  stale.erase(keys.fabric());
-  for (size_t part = 0; part < stored.name.parts; ++part) {
-    const std::string key = key_of_part(keys, stored.name, part);
-    store.edit(stale.erase(key) > 0 ? client.run(etcd::Txn().read(key).large()).find(key) : etcd::Entry{key},
-               [&](const etcd::Entry& /*any*/) { return part_of(stored.bytes, part); });
+    const bool founds = read.applied;
+    if (founds) {
+      record = {MapStep{kStepsOfAMove}, {}, stored.name};
+      rest = while_unused(rest);
+    } else {
+      if (record.stage() == MapStage::kSettled) record.step = record.step + 1;
+      record.next = stored.name;
+    }
+    rest.if_modified_at(keys.fabric(), fabric_entry.modified);
+    if (!std::exchange(fabric.is_mapped, true)) rest.put(keys.fabric(), encode(fabric));
+    if (!store.write_maps(read.find(keys.map_record()), record, rest)) continue;
+    erase_unused_maps(store);
+    return founds ? MapOutcome::kFounded : MapOutcome::kStaged;
   }
-  if (has_it) return false;
-
-  FabricRecord fabric = fabric_of(config);
-  fabric.networks = stored.name;
-  etcd::Txn founding = while_unused().if_modified_at(keys.fabric(), record.modified);
-  const etcd::Entry after =
-      client.run(founding.put(keys.fabric(), ff::encode(fabric)).read(keys.fabric())).find(keys.fabric());
-  if (!after.exists() || decode_fabric(after).networks != stored.name) refuse();
-  for (const std::string& key : stale)
-    client.run(etcd::Txn().if_modified_at(keys.fabric(), after.modified).erase(key));
-  return true;
 }
 
 }  // namespace ff

@@ -19,7 +19,8 @@ std::pair<size_t, uint32_t> subject_of(const MembershipChange& change) {
   const auto name = []<typename Change>(const Change& one) {
     if constexpr (std::is_same_v<Change, Reseat>) {
       return uint32_t{one.site};
-    } else if constexpr (std::is_same_v<Change, DealPanels> || std::is_same_v<Change, ChangeRoll>) {
+    } else if constexpr (std::is_same_v<Change, DealPanels> || std::is_same_v<Change, ChangeRoll> ||
+                         std::is_same_v<Change, AdvanceMove>) {
       return uint32_t{0};
     } else {
       return static_cast<uint32_t>(one.host);

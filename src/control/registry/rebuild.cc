@@ -149,6 +149,7 @@ class Rebuild {
       case kSeating:
       case kRetired:
       case kSites:
+      case kMaps:
         return stored::with_own_number(entry);
       case kLastNumber:
         return encode(Stamp{.number = static_cast<uint64_t>(decode_number(entry)) + kUnusedRevisions});

@@ -7,7 +7,6 @@
 #include <mutex>
 #include <thread>
 
-#include "control/kept_copy.h"
 #include "control/registry/block_file.h"
 #include "control/registry/identity_file.h"
 #include "control/registry/loss_marker.h"
@@ -43,8 +42,8 @@ class Registry {
     // added. It must draw no players.
     bool too_early = false;
     std::shared_ptr<const ServiceRecord> services;  // Null until etcd has been read.
-    // Nothing until it is known, and null if the fabric has no map. A node with a membership knows.
-    std::optional<std::shared_ptr<const StoredMap>> networks;
+    MapRecord maps;
+    ShardMapping kept_mapping;      // A restarted agent's, until it has a membership.
     std::optional<Time> leased_at;  // When an agent's newest lease was asked for.
   };
 
@@ -91,7 +90,7 @@ class Registry {
   void note_addresses(const std::vector<IpAddress>& recorded);
   void note_keys(const FabricRecord& fabric);
   void note_lease(Time asked_at);
-  void obtain_networks(Store& store, const FabricRecord& fabric);
+  void attach_next_map();
   void await_site(const SiteRecord& sites);
   void join(Store& store);
   Store::Entrance enter(Store& store);
@@ -132,8 +131,7 @@ class Registry {
   std::optional<Follower> follower_;
   std::optional<OverrideFile> override_file_;
   BlockFile block_file_{config_.agent.state_dir};  // An agent's.
-  KeptCopy kept_networks_{StoredMap::path_for(config_)};
-  std::optional<Identity> stored_identity_;  // Of the etcd that gave an agent its id.
+  std::optional<Identity> stored_identity_;        // Of the etcd that gave an agent its id.
   bool has_id_from_a_guess_ = false;
   std::atomic<Clock::time_point> new_at_;
   std::atomic<Revision> heard_ = Revision::kNone;
@@ -152,6 +150,7 @@ class Registry {
   std::shared_ptr<const Membership> early_membership_;
   std::shared_ptr<const SavedCopy> saved_;  // Until etcd has been read.
 
+  NodeMaps maps_{config_, std::bind_front(&Registry::attach_next_map, this)};
   std::jthread keeper_;
 };
 

@@ -47,11 +47,10 @@ std::optional<SavedCopy> SavedCopy::load(const Config& config) {
     FabricRecord fabric = decode_fabric(read.find(KeySpace(config).fabric()));
     require_same_terms(config, fabric);
     Mirror mirror(config, read);
-    std::shared_ptr<const Membership> membership = mirror.snapshot();
-    const auto networks = fabric.networks ? StoredMap::kept(config, fabric.networks) : nullptr;
-    if (fabric.networks && !networks) throw Refused("the map of networks is not beside it");
-    return SavedCopy{std::move(report), std::move(fabric), std::move(mirror), std::move(membership),
-                     networks};
+    const std::optional<ShardMapping> maps = NodeMaps::recall(config, mirror.maps());
+    if (!maps) throw Refused("the map of networks is not beside it");
+    std::shared_ptr<const Membership> membership = NodeMaps::attach(mirror.snapshot(), mirror.maps());
+    return SavedCopy{std::move(report), std::move(fabric), std::move(mirror), std::move(membership)};
   } catch (const std::exception& error) {
     spdlog::warn("this forwarder cannot resume from {}: {}", path_of_copy(config).string(), error.what());
     return std::nullopt;

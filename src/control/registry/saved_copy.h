@@ -4,7 +4,7 @@
 
 #include "control/registry/etcd_copy.h"
 #include "control/registry/mirror.h"
-#include "control/registry/network_record.h"
+#include "control/registry/node_maps.h"
 
 namespace ff {
 
@@ -20,7 +20,6 @@ struct SavedCopy {
   FabricRecord fabric;
   Mirror mirror;
   std::shared_ptr<const Membership> membership;
-  std::shared_ptr<const StoredMap> networks;
 };
 
 }  // namespace ff

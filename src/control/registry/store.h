@@ -29,6 +29,7 @@ class Store {
     etcd::Entry cluster;
     etcd::Entry etcd_members;
     SiteRecord sites;
+    MapRecord maps;
   };
   // Founds the fabric if there is none, unless the node has a `kept` id or has `heard_so_far` others speak of
   // a revision, which etcd must then have reached. Throws Refused if the fabric is another, or has lost its
@@ -103,6 +104,9 @@ class Store {
   // Writes what `edit` makes of the site record, along with the transaction that it returns. A site that it
   // names gets its seats. False if the record has changed since the revision `based_on`.
   bool edit_sites(Revision based_on, absl::FunctionRef<etcd::Txn(SiteRecord&)> edit);
+  // Writes the record of the maps along with `rest`. False if that fails, or the record is no longer
+  // `stored`.
+  bool write_maps(const etcd::Entry& stored, const MapRecord& record, const etcd::Txn& rest = {});
   void set_sites(const std::vector<std::string>& names) { keys_.set_sites(names); }
 
   // Does nothing if `known` shows that the change is done or can no longer apply.
@@ -150,6 +154,7 @@ class Store {
   void forget(NodeId host, std::span<const ServicePort> claimed);
   void write_seating(const Reseat& change, const Membership& known);
   void write_roll(const ChangeRoll& change, const SiteRecord& known);
+  void write_step(const AdvanceMove& change);
   void write_panels(const DealPanels& change, const Membership& known);
 
   Config config_;

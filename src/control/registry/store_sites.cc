@@ -1,4 +1,4 @@
-// The transactions that change the seats, the panels, the roll and the list of sites.
+// The transactions that change the seats, the panels, the roll, the list of sites and the maps.
 #include "control/registry/store.h"
 
 namespace ff {
@@ -54,6 +54,22 @@ void Store::write_roll(const ChangeRoll& change, const SiteRecord& known) {
         return etcd::Txn().if_modified_at(key, known.stored_at).put(key, encode(next, stamp));
       },
       [&](const etcd::Txn& whole) { return client_.run(whole, kChangeLasts); });
+}
+
+void Store::write_step(const AdvanceMove& change) {
+  const etcd::Entry stored = read(keys_.map_record());
+  MapRecord record = decode_map_record(stored);
+  if (record.since != change.based_on || record.stage() == MapStage::kSettled) return;
+  record.step = record.step + 1;
+  if (record.stage() == MapStage::kSettled) record.map = std::exchange(record.next, std::nullopt);
+  write_maps(stored, record);
+}
+
+bool Store::write_maps(const etcd::Entry& stored, const MapRecord& record, const etcd::Txn& rest) {
+  const auto build = [&](Stamp stamp) {
+    return etcd::Txn(rest).if_modified_at(stored.key, stored.modified).put(stored.key, encode(record, stamp));
+  };
+  return numbering_.write(build, [&](const etcd::Txn& txn) { return client_.run(txn); }).applied;
 }
 
 bool Store::edit_sites(Revision based_on, absl::FunctionRef<etcd::Txn(SiteRecord&)> edit) {

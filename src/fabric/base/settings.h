@@ -1,9 +1,8 @@
 // What a node's state machines are told about their own node.
 #pragma once
 
-#include <memory>
-
 #include "fabric/base/shortcuts.h"
+#include "membership/mapping.h"
 #include "membership/panels.h"
 #include "membership/service_change.h"
 #include "membership/site_set.h"
@@ -11,8 +10,6 @@
 #include "wire/keys.h"
 
 namespace ff {
-
-class NetworkMap;
 
 struct Settings {
   size_t sites = 0;  // The length of the list, which keeps removed sites. Peers::hear_of() lengthens it.
@@ -38,8 +35,8 @@ struct Settings {
   // A forwarder's UDP votes, which do not count against max_flows. With none, as many as that.
   std::optional<size_t> max_udp_flows;
   PanelTerms panels{};
-  bool copies_are_unsaid = false;                // By the node's file.
-  std::shared_ptr<const NetworkMap> networks{};  // Null if the fabric has no map.
+  bool copies_are_unsaid = false;  // By the node's file.
+  ShardMapping mapping{};          // Until the node has a membership.
   ServiceChange service_change{};
   // Unless empty, an agent's replies leave through forwarders in these sites, so that a host behind a source
   // check can serve. It is off since each reply then crosses one more machine. Turn it on in clouds and on

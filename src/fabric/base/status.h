@@ -62,8 +62,9 @@ struct ForwarderStatus {
   std::vector<NodeId> awaited_hosts{};  // Silent or retired ones, which hold up a rebuild.
   bool panels_in_place = true;          // No change of the roll or of a panel is due.
   TableStatus table{};
-  size_t quorum = 0;      // Of the roll.
-  bool relieved = false;  // It is short of CPU, and leaves its duties to others.
+  size_t quorum = 0;                  // Of the roll.
+  bool relieved = false;              // It is short of CPU, and leaves its duties to others.
+  std::vector<NodeId> move_awaits{};  // Nodes that it has asked in vain, as a steward.
 };
 
 struct AgentStatus {

@@ -43,6 +43,10 @@ struct Departed {  // Which of these hosts of yours have left? See fabric/cluste
   bool is_answer;
   std::vector<NodeId> hosts;
 };
+struct GetStep {};  // From a steward: see fabric/cluster/move_watch.h.
+struct Ready {
+  MapStep step;  // The next may be written, for all that the sender cares.
+};
 struct Enrol {  // From a new host to a forwarder: see fabric/cluster/enrolment.h.
   uint64_t nonce;
 };

@@ -46,6 +46,10 @@ class Seats {
   Panel panel(ShardId shard) const { return configs_[shard].panel; }
   // To the nearest majority of the shard's panel.
   Duration panel_round_trip(ShardId shard) const { return node_.peers.round_trip_to(panel(shard)); }
+  Duration voting_takes(const Key& key) const {
+    const ShardId second = node_.hasher.second_shard(key);
+    return panel_round_trip(key.shard) + (second != key.shard ? panel_round_trip(second) : Duration{});
+  }
   bool is_partial(ShardId shard) const { return panel(shard).voters != node_.settings.roll().sites; }
   NodeId holder(ShardId shard, SiteId site) const { return configs_[shard].seats[site].holder; }
   bool mine(ShardId shard) const { return holder(shard, node_.self.site) == node_.self.id; }

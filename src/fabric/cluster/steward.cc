@@ -51,6 +51,7 @@ Time Steward::tick() {
   waits_.note_voucher(monitor_.voucher_heard_at());
   if (seats_timer_.due(node_.now()) && !node_.peers.is_outsider()) {
     change_roll_and_panels();
+    if (node_.peers.has_quorum()) move_.tick(node_.now(), stands_back());
     move_seats(leads_site() ? Duration{} : kStandInForSiblingAfter);
   }
   waits_.follow_health();
@@ -89,6 +90,12 @@ bool Steward::leads_fabric() const {
     if (node_.peers.site_alive(site) && node_.settings.roll().has(site)) return false;
   }
   return true;
+}
+
+// From a change that concerns the whole fabric.
+Duration Steward::stands_back() const {
+  return (leads_site() ? Duration{} : kStandInForSiblingAfter) +
+         (leads_fabric() ? Duration{} : kStandInForMonitorsAfter);
 }
 
 bool Steward::intact(SiteId site) const {
@@ -272,9 +279,7 @@ void Steward::change_roll_and_panels() {
   const PanelTable* table = panel_watch_.next_panels(live, all_settled());
   if (!roll && table == nullptr) return panels_wanted_since_.reset();
   if (!panels_wanted_since_) panels_wanted_since_ = node_.clocks.awake();
-  const Duration after = (leads_site() ? Duration{} : kStandInForSiblingAfter) +
-                         (leads_fabric() ? Duration{} : kStandInForMonitorsAfter);
-  if (node_.clocks.awake() - *panels_wanted_since_ < after) return;
+  if (node_.clocks.awake() - *panels_wanted_since_ < stands_back()) return;
   const SiteSet now = node_.peers.membership()->site_record.roll.sites;
   invariant(!roll || (roll->sites | now).size() <= (roll->sites & now).size() + 1,
             "rule 12: the roll changes by one site at a time");

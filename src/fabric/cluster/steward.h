@@ -4,6 +4,7 @@
 #pragma once
 
 #include "fabric/cluster/monitor.h"
+#include "fabric/cluster/move_watch.h"
 #include "fabric/cluster/panel_watch.h"
 #include "fabric/cluster/retirement_waits.h"
 #include "table/pacing.h"
@@ -22,6 +23,7 @@ class Steward {
   // The rest of a large fleet is spared the monitors' work. It only looks at its seats now and then.
   Time tick();
   RetirementWaits& waits() { return waits_; }
+  MoveWatch& move() { return move_; }
   // Any forwarder may ask for this. The deposits of earlier tenures then count for nobody.
   void renew_tenures();
   // Whether the roll needs no change, and every panel is where the live sites' distances would put it.
@@ -43,6 +45,7 @@ class Steward {
   bool awaits_siblings() const;
   bool leads_site() const;
   bool leads_fabric() const;
+  Duration stands_back() const;
   bool intact(SiteId site) const;
   bool all_settled() const;
   bool heard_by_quorum() const;
@@ -80,6 +83,7 @@ class Steward {
   size_t registered_ = 0;
   Time last_arrival_{};
   RetirementWaits waits_{node_, ports_};
+  MoveWatch move_{node_.peers, node_.transport, ports_};
 };
 
 }  // namespace ff

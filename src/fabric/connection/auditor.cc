@@ -66,6 +66,13 @@ void Auditor::drop_if_ended(const Key& key) {
     node_.counters.add(Counter::kVoteForgotten);
 }
 
+// Rule 15. This home's map may be out of date, so only the host can free a vote that seems to be left over.
+void Auditor::ask(NodeId host, const Flow& flow, ShardId shard) {
+  node_.transport.send(host, node_.hasher.is_stray(flow, shard)
+                                 ? msg::Query{shard, flow, msg::Asker::kFormerHome}
+                                 : msg::Query{0, flow});
+}
+
 // No datagram shows whether it is of the old flow or a new one, so only time frees a UDP tuple.
 bool Auditor::may_go(const Flow& flow, NodeId host) const {
   if (node_.peers.forgotten(host)) return !node_.peers.may_be_missing(host);
@@ -122,9 +129,9 @@ size_t Auditor::redate(ShardId shard) {
     vote.ahead = !vote.ahead;
   });
   for (const auto& [flow, host] : marked) {
-    votes_.redate(node_.hasher.key(flow), host, now - kRedatedAge);
+    votes_.redate(node_.hasher.key(flow, shard), host, now - kRedatedAge);
     node_.counters.add(Counter::kAudits);
-    node_.transport.send(host, msg::Query{0, flow});
+    ask(host, flow, shard);
   }
   return votes_.table().size(shard) + kScansPerRedating * marked.size();
 }
@@ -134,12 +141,12 @@ void Auditor::probe_if_lost(const Flow& flow, const Vote& vote) {
     node_.notifier.probe(flow, vote.isns(), Counter::kProbeDyingHost);
 }
 
-void Auditor::ask_if_due(Peer& host, const auto& flow, Vote& vote, Turns turns) {
+void Auditor::ask_if_due(ShardId shard, const auto& flow, Vote& vote, Turns turns) {
   const bool slow_turn = ((turns.last + flow.client_port) & (turns.of - 1)) < turns.count;
   if (!is_due(vote, node_.clocks.ballot(), slow_turn)) return;
   vote.disputed = false;
   node_.counters.add(Counter::kAudits);
-  node_.transport.send(host, msg::Query{0, flow.unpack()});
+  ask(vote.host, flow.unpack(), shard);
 }
 
 size_t Auditor::audit(ShardId shard) {
@@ -169,7 +176,7 @@ size_t Auditor::audit(ShardId shard) {
     if (vote.heard) vote.heard = false;
     if (last_holds_.may_know_lost_holds()) probe_if_lost(flow.unpack(), vote);
     has_misdated |= is_misdated(vote, now);
-    ask_if_due(*host, flow, vote, {turn, turns, laps});
+    ask_if_due(shard, flow, vote, {turn, turns, laps});
     return true;
   };
   if (scanned > 0) votes_.sweep(shard, keep);

@@ -18,6 +18,8 @@ class Auditor {
 
   void on_membership(const Membership& membership);
   // A UDP client that keeps its port need not wait for the audit's next lap.
+  // Whether the host still needs its vote in that shard.
+  void ask(NodeId host, const Flow& flow, ShardId shard);
   void drop_if_ended(const Key& key);
   Time tick();
 
@@ -37,7 +39,7 @@ class Auditor {
   };
 
   void probe_if_lost(const Flow& flow, const Vote& vote);
-  void ask_if_due(Peer& host, const auto& flow, Vote& vote, Turns turns);
+  void ask_if_due(ShardId shard, const auto& flow, Vote& vote, Turns turns);
   // Both return their work, in votes looked at.
   size_t audit(ShardId shard);
   size_t redate(ShardId shard);

@@ -42,6 +42,7 @@ void Collector::on_offer(Peer& from, const msg::Offer& offer) {
   offered.lapses_at = std::min(from_wire(offer.stamp) + kOfferLasts, node_.now() + kOfferWaits);
   offered.admit = {from.info.id, offer.id,       offer.ballot, offer.epoch,
                    {},           offer.repeated, offer.proven, offer.name};
+  offered.admit.step = offer.step;
   offered.packet.resize(offer.packet.size());
   std::ranges::copy(offer.packet, offered.packet.data());
   count(*serial);

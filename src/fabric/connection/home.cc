@@ -33,7 +33,7 @@ void Home::on_seats_changed(ShardId shard, Seat before) {
 
 // The vote is kept even when it may not be counted, so that the home can probe this client later.
 void Home::on_propose(Peer& from, const msg::Propose& propose) {
-  const Key key = node_.hasher.key(propose.flow);
+  const Key key = node_.hasher.key(propose.flow, propose.shift);
   const bool agreed = seats_.agree(from, key.shard, propose.epoch);
   if (!seats_.mine(key.shard)) return;
   if (!seats_.votes(key.shard)) return stamp(from, propose.ballot);
@@ -52,7 +52,7 @@ void Home::on_propose(Peer& from, const msg::Propose& propose) {
     const bool is_racing = rival != nullptr && rival->hold == HoldId::kNone &&
                            node_.clocks.ballot() < rival->ballot() + kDeadline;
     node_.transport.send(from, msg::Deny{propose.id, outcome.rival, propose.overrides, is_racing});
-    return node_.transport.send(outcome.rival, msg::Query{0, key.flow});
+    return auditor_.ask(outcome.rival, key.flow, key.shard);
   }
   if (!agreed && propose.epoch < seats_.epoch(key.shard)) return;
   if (!agreed || !transfers_.may_vote(key.shard, key.flow)) {
@@ -136,24 +136,27 @@ void Home::spread(ShardId shard, NodeId host, Message message) {
 }
 
 void Home::on_routed(Peer& from, const msg::Routed& routed) {
-  const Key key = node_.hasher.key(routed.flow);
-  spread(key.shard, routed.route.host, routed);
-  if (!seats_.mine(key.shard)) return;
-  overflowed_ |= !votes_.set_route(key, routed.route, routed.isns);
-  node_.ask_about(routed.route.host, from);
+  node_.hasher.each_key(routed.flow, [&](const Key& key) {
+    spread(key.shard, routed.route.host, routed);
+    if (!seats_.mine(key.shard)) return;
+    overflowed_ |= !votes_.set_route(key, routed.route, routed.isns);
+    node_.ask_about(routed.route.host, from);
+  });
 }
 
 void Home::on_finished(const msg::Finished& finished) {
-  const Key key = node_.hasher.key(finished.flow);
-  spread(key.shard, finished.host, finished);
-  if (votes_.finish(key, finished.host, finished.isn, finished.seal))
-    node_.counters.add(Counter::kVoteReleased);
+  node_.hasher.each_key(finished.flow, [&](const Key& key) {
+    spread(key.shard, finished.host, finished);
+    if (votes_.finish(key, finished.host, finished.isn, finished.seal))
+      node_.counters.add(Counter::kVoteReleased);
+  });
 }
 
 void Home::on_half_open(const msg::HalfOpen& news) {
-  const Key key = node_.hasher.key(news.flow);
-  spread(key.shard, news.route.host, news);
-  half_open_.set(key, news.route, news.is_so);
+  node_.hasher.each_key(news.flow, [&](const Key& key) {
+    spread(key.shard, news.route.host, news);
+    half_open_.set(key, news.route, news.is_so);
+  });
 }
 
 // Pages come in the table's own order, so in a small table they would all crowd into its first slots. The
@@ -164,7 +167,7 @@ void Home::make_room_for_shard(const msg::Page& page) {
   const size_t votes = std::ranges::count(page.entries, 0, &msg::Listed::lasts_s);
   const size_t expected = std::min((votes << 32) / (size_t{page.last} + 1), kMostReserved);
   if (votes_.table().size(page.shard) < expected / 2)
-    votes_.table().reserve(node_.hasher.key(vote->flow), expected);
+    votes_.table().reserve(node_.hasher.key(vote->flow, page.shard), expected);
 }
 
 // A fetched page, or one for a transfer that has begun again, does not count, but its routes are wanted now.
@@ -180,6 +183,25 @@ void Home::on_page(Peer& from, const msg::Page& page) {
     if (votes_.merge(key_of(node_.hasher, page.shard, listed), listed)) node_.ask_about(host, from);
   }
   transfers_.on_page(from, page);
+}
+
+// Rule 15. The answer counts like a grant, and has the same conditions.
+void Home::on_record(Peer& host, const msg::Record& record) {
+  const ShardId shard = record.shard;
+  if (shard >= node_.settings.shards || !seats_.mine(shard)) return;
+  for (const msg::Listed& listed : record.entries) {
+    const Key key = key_of(node_.hasher, shard, listed);
+    if (seats_.votes(shard)) {
+      votes_.merge(key, listed);
+    } else if (listed.lasts_s == 0 && sites_to_tell(shard, key.flow, host.info.id).has(node_.self.site)) {
+      votes_.set_route(key, listed.route, {listed.has_server_isn, listed.isn, listed.server_isn});
+    }
+  }
+  if (record.epoch != seats_.epoch(shard) || !transfers_.caught_up(shard) || !may_grant(shard) ||
+      depositor_.withholds(shard, host.info.id))
+    return;
+  depositor_.note_grant();
+  node_.transport.send(host, msg::Recorded{record.id});
 }
 
 void Home::on_membership(const Membership& membership) {
@@ -201,35 +223,41 @@ void Home::resume(const Resumption& resumption) {
 }
 
 void Home::on_release(const msg::Release& release) {
-  const Key key = node_.hasher.key(release.flow);
-  spread(key.shard, release.host, release);
-  if (votes_.release(key, release.host, release.floor)) node_.counters.add(Counter::kVoteReleased);
+  node_.hasher.each_key(release.flow, [&](const Key& key) {
+    spread(key.shard, release.host, release);
+    if (votes_.release(key, release.host, release.floor)) node_.counters.add(Counter::kVoteReleased);
+  });
 }
 
 // Other homes may have missed the release too, and new ones would copy the vote back from them. A lookup
 // tells them itself.
 void Home::on_absent(const Peer& host, const msg::Absent& absent) {
-  const Key key = node_.hasher.key(absent.flow);
-  if (!votes_.release(key, host.info.id, absent.floor)) return;
-  node_.counters.add(Counter::kVoteReleased);
-  if (absent.asker == msg::Asker::kHome)
-    spread(key.shard, host.info.id, msg::Release{absent.flow, host.info.id, absent.floor, true});
+  const auto release = [&](const Key& key) {
+    if (!votes_.release(key, host.info.id, absent.floor)) return;
+    node_.counters.add(Counter::kVoteReleased);
+    if (absent.asker == msg::Asker::kHome)
+      spread(key.shard, host.info.id, msg::Release{absent.flow, host.info.id, absent.floor, true});
+  };
+  if (absent.asker != msg::Asker::kFormerHome) return node_.hasher.each_key(absent.flow, release);
+  if (absent.id < node_.settings.shards)
+    release(node_.hasher.key(absent.flow, static_cast<ShardId>(absent.id)));
 }
 
 void Home::on_read(Peer& from, const msg::Read& read, Channel channel) {
-  const Key key = node_.hasher.key(read.flow);
-  if (!bars_.heed(from, key.flow, read.bar_ms)) return;
   const bool wide = read.epoch != Revision::kNone;
+  const Key key = wide ? node_.hasher.key(read.flow, read.shift) : node_.hasher.key(read.flow);
+  if (!bars_.heed(from, key.flow, read.bar_ms)) return;
   if (wide && route_fetch_.inherits(key.shard)) return pass_on_fetched(from, key);
   msg::Votes answer = hint(key);
   answer.id = read.id;
-  if (wide) answer.sure = seats_.agree(from, key.shard, read.epoch) && is_witness(key.shard);
+  if (wide) answer.sure = seats_.agree(from, key.shard, read.epoch) && is_witness(key);
   channel == Channel::kTunnel ? node_.transport.send_on(channel, from, answer)
                               : node_.transport.send(from, answer);
 }
 
-bool Home::is_witness(ShardId shard) const {
-  return !woke_at_ && (transfers_.caught_up(shard) || transfers_.knows_the_living(shard));
+bool Home::is_witness(const Key& key) const {
+  return !woke_at_ && (transfers_.caught_up(key.shard) || transfers_.knows_the_living(key.shard)) &&
+         !node_.hasher.is_stray(key.flow, key.shard);
 }
 
 msg::Votes Home::hint(const Key& key) {
@@ -304,7 +332,7 @@ bool Home::list(const msg::Copy& copy, msg::Page& whole) {
   if ((copy.id & kOfALedger) != 0) return vote_log_.lend(copy.shard, whole.entries);
   if (!transfers_.caught_up(copy.shard) && !transfers_.sole_witness().keeps_votes(copy.shard)) return false;
   votes_.table().scan(copy.shard, [&](const auto& flow, const Vote& vote) {
-    whole.entries.push_back(votes_.listed(flow.unpack(), vote));
+    whole.entries.push_back(votes_.listed(copy.shard, flow.unpack(), vote));
   });
   votes_.list_tombstones(
       copy.shard, [](NodeId) { return true; }, [&](const msg::Listed& one) { whole.entries.push_back(one); });

@@ -37,6 +37,7 @@ class Home {
   void on_copy(Peer& from, const msg::Copy& copy);
   void on_sole_copy(Peer& from, const msg::Copy& copy, Revision line);
   void on_page(Peer& from, const msg::Page& page);
+  void on_record(Peer& host, const msg::Record& record);
   void on_membership(const Membership& membership);
   // After the first membership.
   void resume(const Resumption& resumption);
@@ -48,8 +49,8 @@ class Home {
   // Its votes for the tuple.
   msg::Votes hint(const Key& key);
 
-  // Whether its votes for the shard count toward a quorum's answer.
-  bool is_witness(ShardId shard) const;
+  // Whether its votes for the tuple count toward a quorum's answer.
+  bool is_witness(const Key& key) const;
   bool is_half_open(const Flow& flow, Route route) {
     return half_open_.has_any() && half_open_.has(node_.hasher.key(flow), route);
   }

@@ -2,6 +2,7 @@
 // ended. With `spread`, a home passes a message on to the other sites.
 #pragma once
 
+#include "table/key.h"
 #include "wire/fields.h"
 
 namespace ff {
@@ -47,8 +48,9 @@ struct Chosen {
   uint64_t id;
   NodeId host;
   Ballot ballot;
-  Revision epoch;
+  Revision epoch;  // Its shards have had no later one up to here.
   bool may_be_old;
+  MapStep step;  // By which the round has found its shards.
 };
 struct Refused {
   uint64_t id;
@@ -64,6 +66,7 @@ struct Propose {
   SiteSet collectors;   // The site whose home is to be sent a Vouch, if any.
   bool overrides;       // The witnesses have granted it.
   EtcdRevision claims;  // The host was chosen by the claims up to here.
+  Shift shift;
 };
 struct Grant {
   Serial<Series::kGrants> id;
@@ -104,6 +107,7 @@ struct Proposed {  // Tells the ingress of a round, before its outcome.
   NodeId collector;
   uint64_t stamp;
   bool resent;  // The home had a vote for this very SYN. The other fields are then empty.
+  MapStep step;
 };
 struct Reused {  // The runner has the route of an earlier connection with this SYN's tuple.
   uint64_t id;
@@ -121,6 +125,7 @@ struct Offer {
   bool repeated;
   bool proven;
   DatagramName name;
+  MapStep step;
 };
 struct Vouch {  // A copy of a Grant.
   NodeId runner;
@@ -140,6 +145,7 @@ struct Admit {
   bool may_be_old;         // As in a Grant of its round.
   uint64_t waited_ms = 0;  // For the votes. The ballot does not show that, since two sites' clocks differ.
   FormerHosts formers{};   // Empty unless its round takes the tuple over.
+  MapStep step{};
 };
 struct Admitted {
   uint64_t id;

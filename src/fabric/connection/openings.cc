@@ -181,7 +181,7 @@ bool Openings::start(Opening& opening) {
   const bool fresh = node_.now() - opening.answer.received < kLongestVoteDelay;
   // A SYN goes at once or never, since TCP takes its timeout from its handshake's length.
   if (fresh && (!key.flow.is_tcp() || own_route_.last_resort()))
-    opening.pass_at = node_.now() + seats_.panel_round_trip(opening.key.shard) + kLongestVoteDelay;
+    opening.pass_at = node_.now() + seats_.voting_takes(opening.key) + kLongestVoteDelay;
   // A datagram waits if the others only have yet to say that they hear us, as after any pause.
   if (key.flow.is_tcp() ? own_route_.last_resort() : node_.peers.isolated() || own_route_.is_held_up())
     pass_to_another_site(opening);
@@ -225,7 +225,7 @@ void Openings::ask_for_round(Opening& opening, NodeId runner) {
 }
 
 void Openings::await_round(Opening& opening, Time at_latest) {
-  const Duration wait = patience_for(patience_for(seats_.panel_round_trip(opening.key.shard)));
+  const Duration wait = patience_for(patience_for(seats_.voting_takes(opening.key)));
   openings_.schedule(opening, std::min({node_.now() + wait, at_latest, opening.pass_at}));
 }
 
@@ -252,7 +252,7 @@ void Openings::on_proposed(Peer& from, const msg::Proposed& proposed) {
       proposed.collector,
       msg::Offer{opening->id, from.info.id, proposed.round, proposed.host, proposed.ballot, proposed.epoch,
                  proposed.panel, proposed.stamp, opening->backlog.front().bytes, opening->answer.repeated,
-                 opening->answer.proven, name_first(*opening)});
+                 opening->answer.proven, name_first(*opening), proposed.step});
 }
 
 // Its client has no SYN to spare. If this site turns out to be held up, the SYN goes to another, however
@@ -272,7 +272,7 @@ void Openings::on_chosen(Peer& from, const msg::Chosen& chosen) {
   opening->stage = Stage::kAdmitting;
   opening->chosen = chosen;
   admission_.on_round_won(opening->started);
-  node_.load.note_answer(node_.now() - opening->started - seats_.panel_round_trip(opening->key.shard));
+  node_.load.note_answer(node_.now() - opening->started - seats_.voting_takes(opening->key));
   node_.ask_about(chosen.host, from);
   const Peer* host = node_.peers.find(chosen.host);
   // A round that began again may have won with no collector.
@@ -303,10 +303,10 @@ void Openings::admit(Opening& opening) {
       opening.admitted_to == NodeId::kNone)
     return openings_.schedule(opening, opening.answer.due);
   node_.transport.send(
-      *host,
-      msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch, opening.backlog.front().bytes,
-                 opening.answer.repeated, opening.answer.proven, name_first(opening), chosen.may_be_old,
-                 to_ms(time_between(chosen.ballot, node_.clocks.ballot())), opening.takeover.formers});
+      *host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch, opening.backlog.front().bytes,
+                        opening.answer.repeated, opening.answer.proven, name_first(opening),
+                        chosen.may_be_old, to_ms(time_between(chosen.ballot, node_.clocks.ballot())),
+                        opening.takeover.formers, chosen.step});
   await_host(opening, *host);
 }
 
@@ -340,7 +340,7 @@ void Openings::on_timer(Opening& opening) {
   if (opening.key.flow.is_tcp() && opening.is_voting()) answers_.hurry_if_diverted(opening.answer);
   const Peer* host = opening.has_won() ? node_.peers.find(opening.chosen.host) : nullptr;
   const Duration usual =
-      seats_.panel_round_trip(opening.key.shard) + (host != nullptr ? node_.peers.round_trip(*host) : 0ms);
+      seats_.voting_takes(opening.key) + (host != nullptr ? node_.peers.round_trip(*host) : 0ms);
   const bool asked = opening.is_voting() || opening.admitted_to != NodeId::kNone;
   if (asked && node_.now() < opening.answer.due &&
       node_.load.may_be_queued(node_.now() - opening.started - usual))

@@ -92,12 +92,26 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   Round& round = rounds_.add(key);
   round.ingress = ingress;
   round.request = open;
+  round.step = node_.hasher.mapping().step;
+  round.other_shard = node_.hasher.second_shard(key);
   round.deadline = node_.now() + (earlier != nullptr ? time_for_resend(node_, *earlier) : kDeadline);
   round.may_be_prolonged = key.flow.is_tcp() && earlier == nullptr;
   if (earlier != nullptr) node_.transport.send(ingress, msg::Proposed{.id = open.id, .resent = true});
   if (follows_another_syn && unrouted_vote(home_.votes(), key, voted) == nullptr)
     node_.transport.send(ingress, msg::Reused{open.id});
-  begin(round, host, voted != NodeId::kNone ? EtcdRevision::kNone : own_claims());
+  const EtcdRevision claims = voted != NodeId::kNone ? EtcdRevision::kNone : own_claims();
+  // A SYN may have to follow a vote that only the first shard has, and would then meet its own in the second.
+  if (round.other_shard != key.shard && (!key.flow.is_tcp() || home_.seats().votes(key.shard))) {
+    Round& twin = rounds_.add(key);
+    const uint64_t id = twin.id;
+    twin = round;
+    twin.id = id;
+    std::swap(twin.key.shard, twin.other_shard);
+    twin.twin = &round;
+    round.twin = &twin;
+    begin(twin, host, voted != NodeId::kNone ? kEveryEtcdRevision : claims);
+  }
+  begin(round, host, claims);
 }
 
 // The port may have a confirmed claim, or the datagram name a host, that this forwarder has yet to read of,
@@ -172,6 +186,7 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
   round.claims = claims;
   round.ballot = node_.clocks.ballot();
   round.epoch = home_.seats().epoch(round.key.shard);
+  round.current_to = std::max(round.epoch, node_.peers.membership()->revision);
   round.panel = home_.seats().panel(round.key.shard);
   overdue_sites_.on_proposed(round.panel.voters);
   round.granted = round.denied = round.full = round.objected = {};
@@ -186,6 +201,7 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
 // For a host in our own site, the grants already travel toward it.
 void Rounds::name_collector(Round& round) {
   round.collectors = {};
+  if (round.other_shard != round.key.shard) return;
   const Peer* host = node_.peers.find(round.host);
   if (host == nullptr || host->info.site == node_.self.site || !node_.settings.takes(Shortcut::kOffers) ||
       round.request.takes_over)
@@ -198,8 +214,9 @@ void Rounds::name_collector(Round& round) {
     node_.transport.send(home->info.id, proposal_of(round));
   if (node_.now() - home->stamp_heard_at > kOfferLasts - 2 * kDeadline) return;
   round.collectors = SiteSet::only(host->info.site);
-  node_.transport.send(round.ingress, msg::Proposed{round.request.id, round.id, round.host, round.ballot,
-                                                    round.epoch, round.panel, home->info.id, home->stamp});
+  node_.transport.send(round.ingress,
+                       msg::Proposed{round.request.id, round.id, round.host, round.ballot, round.current_to,
+                                     round.panel, home->info.id, home->stamp, false, round.step});
 }
 
 void Rounds::on_stamp(Peer& from, const msg::Stamp& stamp) const {
@@ -209,9 +226,9 @@ void Rounds::on_stamp(Peer& from, const msg::Stamp& stamp) const {
   from.stamp_heard_at = node_.now();
 }
 
-msg::Propose Rounds::proposal_of(const Round& round) {
+msg::Propose Rounds::proposal_of(const Round& round) const {
   return {round.id,    round.key.flow,   round.host,      round.ballot, round.request.isn,
-          round.epoch, round.collectors, round.overrides, round.claims};
+          round.epoch, round.collectors, round.overrides, round.claims, node_.hasher.shift_of(round.key)};
 }
 
 void Rounds::propose(Round& round) {
@@ -250,8 +267,28 @@ void Rounds::count(Round& round, SiteId site, bool may_be_old) {
   invariant(round.host != NodeId::kNone && (round.granted & ~round.panel.voters).empty(),
             "only voters choose a host");
   node_.load.note_answer(lateness(round));
-  node_.transport.send(
-      round.ingress, msg::Chosen{round.request.id, round.host, round.ballot, round.epoch, round.may_be_old});
+  on_won(round);
+}
+
+// The first shard has weighed the claims. The second may not know yet that the tuple is older than those.
+void Rounds::on_won(Round& round) {
+  Win win{round.host, round.ballot, round.current_to, round.may_be_old};
+  if (round.twin != nullptr) {
+    round.twin->won_in_other = win;
+    round.twin->twin = nullptr;
+    return rounds_.erase(round);
+  }
+  if (round.other_shard != round.key.shard) {
+    const Win other = std::exchange(round.won_in_other, win);
+    if (other.host != win.host) {
+      std::swap(round.key.shard, round.other_shard);
+      return begin(round, win.host, kEveryEtcdRevision);
+    }
+    win = {win.host, std::min(win.ballot, other.ballot), std::min(win.current_to, other.current_to),
+           win.may_be_old || other.may_be_old};
+  }
+  node_.transport.send(round.ingress, msg::Chosen{round.request.id, win.host, win.ballot, win.current_to,
+                                                  win.may_be_old, round.step});
   rounds_.erase(round);
 }
 
@@ -410,6 +447,7 @@ void Rounds::retry(Round& round) {
 
 void Rounds::refuse(Round& round, msg::Refusal why) {
   node_.transport.send(round.ingress, msg::Refused{round.request.id, why});
+  if (round.twin != nullptr) rounds_.erase(*round.twin);
   rounds_.erase(round);
 }
 
@@ -438,7 +476,7 @@ void Rounds::serialize(Archive& archive) {
     archive(round.ingress, round.request, round.deadline, round.patience, round.host, round.ballot,
             round.epoch, round.panel, round.granted, round.denied, round.full, round.rival, round.collectors,
             round.overrides, round.rival_races, round.objected, round.claims, round.may_be_old,
-            round.may_be_prolonged);
+            round.may_be_prolonged, round.current_to, round.step, round.other_shard, round.won_in_other);
   });
 }
 

@@ -33,6 +33,14 @@ class Rounds {
   void serialize(Archive& archive);
 
  private:
+  // What a round has won. A tuple that moves needs a win for the same host in each of its shards (rule 15).
+  struct Win {
+    NodeId host = NodeId::kNone;
+    Ballot ballot = Ballot::kNone;
+    Revision current_to = Revision::kNone;
+    bool may_be_old = false;
+  };
+
   struct Round : PendingItem {
     NodeId ingress = NodeId::kNone;
     msg::Open request{};
@@ -41,6 +49,11 @@ class Rounds {
     NodeId host = NodeId::kNone;
     Ballot ballot = Ballot::kNone;
     Revision epoch = Revision::kNone;
+    Revision current_to = Revision::kNone;  // Up to here the shard has had no later epoch.
+    MapStep step = MapStep::kNone;
+    ShardId other_shard = 0;  // The key's own, unless the tuple moves.
+    Win won_in_other;
+    Round* twin = nullptr;  // It runs in the other shard meanwhile. With none, this one goes on to that.
     Panel panel;
     SiteSet granted;
     SiteSet denied;
@@ -72,11 +85,12 @@ class Rounds {
   EtcdRevision own_claims() const { return node_.peers.membership()->claims.read_to(); }
   void begin(Round& round, NodeId host, EtcdRevision claims);
   void name_collector(Round& round);
-  static msg::Propose proposal_of(const Round& round);
+  msg::Propose proposal_of(const Round& round) const;
   void propose(Round& round);
   void await_grants(Round& round);
   Duration lateness(const Round& round) const;
   void count(Round& round, SiteId site, bool may_be_old);
+  void on_won(Round& round);
   void reconsider(Round& round);
   void break_tie(const Round& round);
   bool sees_a_quorum(const Round& round) const;

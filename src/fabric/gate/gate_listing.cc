@@ -18,17 +18,29 @@ bool may_miss_hosts(const Node& node, Revision theirs) {
 
 Ballot GateListing::floor() const { return ballot_floor(node_.clocks); }
 
+bool GateListing::accepts(const Key& key, Revision epoch) const {
+  return table_.has_its_maps() &&
+         epoch >= std::max(table_.minimum(key.shard), table_.minimum(node_.hasher.second_shard(key)));
+}
+
 bool GateListing::is_too_old(const msg::Admit& admit, const Key& key) const {
-  return admit.ballot <= floor() || yields_.rejects(key.flow, admit.ballot) ||
-         admit.epoch < table_.minimum(key.shard);
+  return admit.ballot <= floor() || yields_.rejects(key.flow, admit.ballot) || !accepts(key, admit.epoch) ||
+         !node_.hasher.mapping().admits_round_of(admit.step);
+}
+
+bool GateListing::may_deny_it(const Key& key, const msg::Query& query) const {
+  if (query.asker != msg::Asker::kEpochCheck) return !may_miss_hosts(node_, query.relies_on);
+  return table_.header().minimums_read && accepts(key, query.relies_on) &&
+         node_.hasher.mapping().confirms_lookup_of(query.step);
 }
 
 void GateListing::on_query(Peer& from, const msg::Query& query) {
   const Key key = node_.hasher.key(query.flow);
-  const bool may_deny = query.asker == msg::Asker::kEpochCheck
-                            ? table_.header().minimums_read && table_.minimum(key.shard) <= query.relies_on
-                            : !may_miss_hosts(node_, query.relies_on);
-  if (Hold* hold = lent_.refreshed(table_.find(key))) {
+  const bool may_deny = may_deny_it(key, query);
+  Hold* hold = lent_.refreshed(table_.find(key));
+  if (hold != nullptr && query.asker == msg::Asker::kFormerHome) {
+    if (!table_.has_its_maps() || !node_.hasher.is_stray(query.flow, static_cast<ShardId>(query.id))) return;
+  } else if (hold != nullptr) {
     if (hold->disowns(query.numbers)) {
       if (may_deny) node_.transport.send(from, msg::Absent{query.id, query.flow, Ballot::kNone, query.asker});
       return;
@@ -59,7 +71,7 @@ void GateListing::on_yield(Peer& from, const msg::Yield& yield) {
 
 // Rule 9.
 void GateListing::on_copy(Peer& from, const msg::Copy& copy) {
-  if (copy.shard >= node_.settings.shards || !table_.header().minimums_read) return;
+  if (copy.shard >= node_.settings.shards || !table_.header().minimums_read || !table_.has_its_maps()) return;
   Revision& minimum = table_.minimum(copy.shard);
   minimum = std::max(minimum, copy.epoch);
   if (table_.has_any(copy.shard) || deposits_.has(from.info.site, copy.shard))
@@ -80,28 +92,39 @@ bool GateListing::list(SiteId asker, const msg::Copy& copy, msg::Page& whole) {
     whole.cover = deposit->cover;
   }
   whole.cover.doubted_s = kept_votes_.seconds_left();
-  const Ballot above_every_release = std::max(floor(), yields_.highest()) + 1ms;
   const Seconds now = to_seconds(node_.now());
   table_.scan(copy.shard, [&](Hold& hold) {
-    if (hold.is_sealed()) {              // It ends too soon to give a route.
-      hold.on_lookup(now + Seconds{1});  // The home may also get a whole vote for it, which needs a release.
-      const uint8_t lasts_s = seal_of(hold, node_.clocks).lasts_s;
-      if (!hint)
-        entries.push_back(Print::of(node_.hasher.key(hold.flow)).listed(node_.self.id, hold.isn, lasts_s));
-      return;
-    }
+    msg::Listed listed = describe(hold);
+    if (hint && listed.lasts_s != 0) return;
     // A startup forwarder tunnels by these routes. It asks again and again, and must keep no ended hold
     // alive.
-    const bool gives_route = !hint || !hold.ended(now + kAfterLastPacket + Seconds{1});
-    if (hint && gives_route) hold.on_lookup(now);
-    const uint32_t isn = hold.latest_isn();
-    const Isns isns = hold.isns();
-    const Route route{node_.self.id, gives_route ? hold.id : HoldId::kNone};
-    entries.push_back({hold.flow, route, above_every_release, true, isn, isns.known && isns.client == isn,
-                       isns.server, (hold.finished() && hold.isn == isn) || hold.is_quiet_udp(),
-                       hold.flow.is_tcp() && !hold.one_isn});
+    if (hint)
+      hold.ended(now + kAfterLastPacket + Seconds{1}) ? void(listed.route.hold = HoldId::kNone)
+                                                      : hold.on_lookup(now);
+    entries.push_back(std::move(listed));
   });
   return !hint || !entries.empty();
+}
+
+msg::Listed GateListing::describe(Hold& hold) const {
+  if (hold.is_sealed()) {  // It ends too soon to give a route.
+    // The home may also get a whole vote for it, which needs a release.
+    hold.on_lookup(to_seconds(node_.now()) + Seconds{1});
+    return Print::of(node_.hasher.key(hold.flow))
+        .listed(node_.self.id, hold.isn, seal_of(hold, node_.clocks).lasts_s);
+  }
+  const Ballot above_every_release = std::max(floor(), yields_.highest()) + 1ms;
+  const uint32_t isn = hold.latest_isn();
+  const Isns isns = hold.isns();
+  return {hold.flow,
+          {node_.self.id, hold.id},
+          above_every_release,
+          true,
+          isn,
+          isns.known && isns.client == isn,
+          isns.server,
+          (hold.finished() && hold.isn == isn) || hold.is_quiet_udp(),
+          hold.flow.is_tcp() && !hold.one_isn};
 }
 
 Time GateListing::tick() {

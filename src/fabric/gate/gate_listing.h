@@ -27,6 +27,9 @@ class GateListing {
   bool is_too_old(const msg::Admit& admit, const Key& key) const;
   bool is_barred(const Flow& flow) const { return bars_.has(flow); }
 
+  // As a rebuild needs it. It may keep the hold for a little longer.
+  msg::Listed describe(Hold& hold) const;
+
   Time tick();
   void serialize(Archive& archive) { archive(bars_); }
   // For so long the table may lack flows that have not ended.
@@ -34,6 +37,8 @@ class GateListing {
 
  private:
   Ballot floor() const;
+  bool accepts(const Key& key, Revision epoch) const;
+  bool may_deny_it(const Key& key, const msg::Query& query) const;
   bool list(SiteId asker, const msg::Copy& copy, msg::Page& whole);
 
   Node& node_;

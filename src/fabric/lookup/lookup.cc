@@ -43,7 +43,7 @@ void Lookup::ask_local_home(Node& node, const Seats& seats) const {
   Peer* home = node.peers.find(seats.hinter(key.shard));
   if (home == nullptr) return;
   home->owes_hint_since = std::min(home->owes_hint_since, node.clocks.awake());
-  node.transport.send(*home, msg::Read{id, key.flow, epoch_, bar_ms(node)});
+  node.transport.send(*home, read(node));
 }
 
 void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) {
@@ -58,7 +58,9 @@ void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) 
     // On very slow links the answers would otherwise never come while it stands.
     barred_until_ = node.now() + std::min(length, std::clamp(answers_take(node), kLongestBar, kCaseLasts));
   }
-  if (!bars || epoch_ != seats.epoch(key.shard)) epoch_check_ = {};
+  key = node.hasher.key(key.flow);
+  if (!bars || has_other_homes(node, seats)) epoch_check_ = {};
+  step_ = node.hasher.mapping().step;
   epoch_ = seats.epoch(key.shard);
   count_by_panel(seats);
   answered_ = {};
@@ -82,6 +84,10 @@ Duration Lookup::answers_take(const Node& node) const {
 
 uint16_t Lookup::bar_ms(const Node& node) const {
   return node.now() < barred_until_ ? static_cast<uint16_t>(to_ms(barred_until_ - node.now()) + 1) : 0;
+}
+
+msg::Read Lookup::read(const Node& node) const {
+  return {id, key.flow, epoch_, bar_ms(node), node.hasher.shift_of(key)};
 }
 
 msg::Query Lookup::query(const Node& node, msg::Asker asker) const {
@@ -113,7 +119,7 @@ void Lookup::read_again(Node& node, Seats& seats) {
 void Lookup::read_homes(Node& node, Seats& seats, bool overdue) {
   invariant(is_wide(), "only a wide lookup has an epoch to read at");
   read_at_ = node.now();
-  seats.send(key.shard, msg::Read{id, key.flow, epoch_, bar_ms(node)}, answered_ | ~panel_.voters, overdue);
+  seats.send(key.shard, read(node), answered_ | ~panel_.voters, overdue);
 }
 
 bool take_turn_to_ask(const Node& node, Peer& host) {
@@ -134,8 +140,9 @@ void Lookup::ask_hosts(Node& node) {
     node.transport.send(*host, query(node, msg::Asker::kLookup));
   }
   if (!answered_.empty() && !has_route())
-    epoch_check_.ask(node, key, epoch_,
-                     {.id = id, .flow = key.flow, .asker = msg::Asker::kEpochCheck, .numbers = numbers_});
+    epoch_check_.ask(
+        node, key, epoch_,
+        {.id = id, .flow = key.flow, .asker = msg::Asker::kEpochCheck, .numbers = numbers_, .step = step_});
 }
 
 // The hosts are asked on another channel than the homes, so they answer even while those lag.

@@ -56,7 +56,7 @@ class Lookup : public PendingItem {
   Duration since_asked(const Node& node) const { return node.now() - wide_at_.value_or(Time{}); }
   // Its seats have moved. While a bar stands, the hosts' answers are still worth waiting for.
   bool is_outdated(const Node& node, const Seats& seats) const {
-    return epoch_ != seats.epoch(key.shard) && node.now() >= barred_until_;
+    return has_other_homes(node, seats) && node.now() >= barred_until_;
   }
   bool quorum_answered(const Node& node) const { return answered_.size() >= answers_needed(node); }
   size_t answers_needed(const Node& node) const;
@@ -92,13 +92,17 @@ class Lookup : public PendingItem {
 
   void serialize(Archive& archive) {
     archive(wide_at_, waiting_since_, read_at_, searched_at_, asked_the_dead_at_, crossed_at_, proposed_at_,
-            barred_until_, patience_, epoch_, panel_, answered_, lacks_quorum_, rebuild_waits_, bars_raised_,
-            named_, deniers_, isns_, numbers_, epoch_check_);
+            barred_until_, patience_, epoch_, step_, panel_, answered_, lacks_quorum_, rebuild_waits_,
+            bars_raised_, named_, deniers_, isns_, numbers_, epoch_check_);
   }
 
  private:
   Time homes_overdue_at(const Node& node) const;
   uint16_t bar_ms(const Node& node) const;
+  bool has_other_homes(const Node& node, const Seats& seats) const {
+    return epoch_ != seats.epoch(key.shard) || !node.hasher.mapping().confirms_lookup_of(step_);
+  }
+  msg::Read read(const Node& node) const;
   msg::Query query(const Node& node, msg::Asker asker) const;
   void read_homes(Node& node, Seats& seats, bool overdue = false);
   bool homes_in_sight_answered(const Node& node) const;
@@ -122,6 +126,7 @@ class Lookup : public PendingItem {
   Time barred_until_{};
   Duration patience_{};
   Revision epoch_ = Revision::kNone;
+  MapStep step_ = MapStep::kNone;
   EpochCheck epoch_check_;
   Panel panel_;
   SiteSet answered_;  // The homes whose reply counts toward a quorum.

@@ -1,11 +1,13 @@
 // An ingress may get a packet of a connection that it has never seen. These messages find its host.
 #pragma once
 
+#include "table/key.h"
 #include "wire/fields.h"
 
 namespace ff::msg {
 
-enum class Asker : uint8_t { kHome, kLookup, kSearch, kMovedPacket, kEpochCheck };  // Each has its own ids.
+// Each has its own ids. A former home's is the shard that it takes the tuple to have left: see rule 15.
+enum class Asker : uint8_t { kHome, kLookup, kSearch, kMovedPacket, kEpochCheck, kFormerHome };
 struct Query {
   uint64_t id;
   Flow flow;
@@ -15,6 +17,7 @@ struct Query {
   // goes only for one whose gate demands a later epoch: see fabric/lookup/epoch_check.h.
   Revision relies_on;
   Numbers numbers;  // If they are known, it asks only about that packet's connection.
+  MapStep step;     // In an epoch check.
 };
 struct Mine {
   uint64_t id;
@@ -40,6 +43,7 @@ struct Read {
   Flow flow;
   Revision epoch;  // kNone asks the local home for a hint.
   uint16_t bar_ms;
+  Shift shift;  // Only with an epoch.
 };
 struct Votes {
   uint64_t id;

@@ -47,12 +47,14 @@ bool is_placed_nearby(const Knowledge& node, const Flow& flow) {
 // With address affinity an opening has no time to ask the region first, so such a flow is treated as any
 // other.
 bool is_mapped(const Knowledge& node, const Flow& flow) {
-  return node.settings.networks && node.settings.networks->site_of(flow) && !address_key(node, flow);
+  const NetworkMap* map = node.hasher.networks();
+  return map != nullptr && map->site_of(flow) && !address_key(node, flow);
 }
 
 void count_region(const Knowledge& node, Counters& counters, const Flow& flow) {
-  if (!node.settings.networks || !node.settings.networks->covers(flow)) return;
-  const std::optional<SiteId> site = node.settings.networks->site_of(flow.client.address);
+  const NetworkMap* map = node.hasher.networks();
+  if (map == nullptr || !map->covers(flow)) return;
+  const std::optional<SiteId> site = map->site_of(flow.client.address);
   const Counter known = site == node.self.site ? Counter::kRegionOwn : Counter::kRegionOther;
   counters.add(site ? known : Counter::kRegionUnknown);
 }

@@ -307,7 +307,7 @@ void Depositor::send(ShardId shard, Deposit& deposit) {
     work += votes_.table().size(shard) / kScansPerEntry;
     votes_.table().select(
         shard, [&](const Vote& vote) { return is_named(vote.host); },
-        [&](const auto& flow, const Vote& vote) { add(votes_.listed(flow.unpack(), vote)); });
+        [&](const auto& flow, const Vote& vote) { add(votes_.listed(shard, flow.unpack(), vote)); });
     votes_.list_tombstones(shard, is_named, add);
   }
   page.last = UINT32_MAX;

@@ -22,6 +22,7 @@ class KeptVotes {
   bool may_free(const Flow& flow) const {
     return !last_beat_.awaits_answer() && (flow.is_tcp() || !are_kept());
   }
+  bool lacks_none() const { return !last_beat_.awaits_answer() && !are_kept(); }
   // Like a flow's idle time, this passes only with a quorum in sight.
   void tick(Time now, bool quorum_in_sight) {
     if (!are_kept() || !quorum_in_sight || now - counted_at_ < 1s) return;

@@ -45,6 +45,15 @@ struct Page {
   std::vector<Listed> entries;
   Cover cover;
 };
+struct Record {  // From a host to the homes of a shard that its tuples move to: see rule 15.
+  uint64_t id;
+  ShardId shard;
+  Revision epoch;
+  std::vector<Listed> entries;
+};
+struct Recorded {  // It binds the home as a Grant does.
+  uint64_t id;
+};
 struct Deposit {  // From a home to an agent: see fabric/recovery/depositor.h.
   Ballot sent;
   Revision epoch;

@@ -132,7 +132,7 @@ void Transfers::on_page(Peer& from, const msg::Page& page) {
 
 void Transfers::count_copies(const msg::Page& page, const Source& source) {
   for (const msg::Listed& listed : page.entries) {
-    const Key key = node_.hasher.key(listed.flow);
+    const Key key = node_.hasher.key(listed.flow, page.shard);
     Vote* vote = source.missing.has(key.position()) ? votes_.find(key, listed.route.host) : nullptr;
     if (vote != nullptr) ++vote->copies;
   }

@@ -1,6 +1,7 @@
 // A client whose host is dead, or cannot answer it, must be told.
 #pragma once
 
+#include "table/key.h"
 #include "wire/fields.h"
 
 namespace ff::msg {
@@ -23,6 +24,7 @@ struct Witness {
   uint32_t ack;
   NodeId owner;     // The forwarder that will reset the client.
   SiteSet counter;  // The site whose home counts that, if any.
+  Shift shift;
 };
 struct Witnessed {
   uint64_t id;

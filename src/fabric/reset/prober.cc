@@ -187,7 +187,7 @@ size_t Prober::scan(Pass& pass, bool is_turn) {
     if (vote.finished && packed.protocol == Protocol::kTcp) return;
     const Flow flow = packed.unpack();
     if (consider(pass, flow, vote, is_turn) && pass.round > 0 && !has_put_off_)
-      pass.unheard.emplace_back(node_.hasher.key(flow), NodeId{vote.host});
+      pass.unheard.emplace_back(node_.hasher.key(flow, pass.shard), NodeId{vote.host});
   });
   if (pass.round > 0) {
     pass.is_listed = is_turn && !has_put_off_;

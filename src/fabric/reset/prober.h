@@ -65,7 +65,9 @@ class Prober {
   void find_troubled_hosts();
   std::map<NodeId, Trouble> find_troubled_hosts(Duration grace);
   bool is_meant(const Pass& pass, const Flow& flow, NodeId host) const {
-    return pass.hosts->ids.contains(host) && node_.services.grace_of(flow) == pass.hosts->grace;
+    // The votes that a move has left behind hear of no close.
+    return pass.hosts->ids.contains(host) && node_.services.grace_of(flow) == pass.hosts->grace &&
+           (node_.hasher.mapping().step == MapStep::kNone || !node_.hasher.is_stray(flow, pass.shard));
   }
   void begin_passes(const std::shared_ptr<const Hosts>& hosts, Duration trouble, Duration spread);
   void begin_rebuilt_passes();

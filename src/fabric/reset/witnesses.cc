@@ -26,8 +26,7 @@ Vote* Witnesses::sole_vote(const Key& key) const {
   const Vote* second =
       home_.votes().table().find(key, [&](Vote& vote) { return std::exchange(sole, &vote) != nullptr; });
   if (second != nullptr || sole == nullptr || sole->route().hold == HoldId::kNone) return nullptr;
-  return !node_.peers.alive(sole->host) && node_.peers.has_quorum() && home_.is_witness(key.shard) ? sole
-                                                                                                   : nullptr;
+  return !node_.peers.alive(sole->host) && node_.peers.has_quorum() && home_.is_witness(key) ? sole : nullptr;
 }
 
 bool Witnesses::take(const msg::Moved& moved) {
@@ -88,11 +87,16 @@ void Witnesses::on_lost(Peer& owner, const msg::Lost& lost) {
   if (!lost.flow.is_tcp() || questions_.size() >= kMostEntries || asked.size() < panel.witnesses())
     return node_.transport.send(owner, unproved);
 
-  const msg::Witness witness{questions_.end_id(),    key.flow, lost.host,
-                             seats.epoch(key.shard), lost.ack, owner.info.id,
-                             minders.first(1)};
+  const msg::Witness witness{questions_.end_id(),
+                             key.flow,
+                             lost.host,
+                             seats.epoch(key.shard),
+                             lost.ack,
+                             owner.info.id,
+                             minders.first(1),
+                             node_.hasher.shift_of(key)};
   Question& question = questions_.push_back({unproved, node_.now(), owner.info.id, {}, {}, panel});
-  if (seats.votes(key.shard) && home_.is_witness(key.shard))
+  if (seats.votes(key.shard) && home_.is_witness(key))
     count(question, node_.self.site, testify(key, witness, /*minds=*/asked.has(node_.self.site)));
   if (question.owner == NodeId::kNone) return;
   if (seats.mine(key.shard)) asked.remove(node_.self.site);
@@ -101,9 +105,9 @@ void Witnesses::on_lost(Peer& owner, const msg::Lost& lost) {
 }
 
 void Witnesses::on_witness(Peer& home, const msg::Witness& witness) {
-  const Key key = node_.hasher.key(witness.flow);
+  const Key key = node_.hasher.key(witness.flow, witness.shift);
   const msg::Witnessed answer = testify(key, witness, /*minds=*/true);
-  if (home_.seats().agree(home, key.shard, witness.epoch) && home_.is_witness(key.shard))
+  if (home_.seats().agree(home, key.shard, witness.epoch) && home_.is_witness(key))
     node_.transport.send(home, answer);
 }
 

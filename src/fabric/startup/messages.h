@@ -12,12 +12,13 @@ using AboutOpenings = mp_list<Admitted, Chosen, Claimed, Confirmed, Deny, GetNet
                               Rejected, Resident, Reused, Settle, Settled, Stamp, Stranger, Vouch, Yielded>;
 // It has no seat.
 using AboutVotes = mp_list<Behind, Bequest, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose,
-                           Release, Routed, SoleCopy, Told, Votes>;
+                           Record, Release, Routed, SoleCopy, Told, Votes>;
 // It resets nobody.
 using AboutResets = mp_list<Brief, Closed, Finding, ForPlayer, GetSilentHosts, Kept, NoWayBack, SilentHost,
                             Witness, Witnessed>;
 // It is no monitor.
-using AboutMembers = mp_list<Changes, ChangesRead, Departed, Echo, Enrol, GetWaits, Introduce, Waits, Who>;
+using AboutMembers =
+    mp_list<Changes, ChangesRead, Departed, Echo, Enrol, GetStep, GetWaits, Introduce, Ready, Waits, Who>;
 // These go only to a monitor, or answer what it never sends.
 using NeverDrawn = mp_list<Passed, PortsHeard, Returned, Verified>;
 

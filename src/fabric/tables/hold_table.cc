@@ -86,7 +86,7 @@ std::vector<const Hold*> latest_udp_holds(std::span<const Hold> records, size_t 
 
 HoldPreview HoldTable::preview(Bytes memory, const Settings& settings) {
   HoldPreview preview(settings);
-  const Hasher hasher(settings.keys.hash_seed, settings.shards, settings.networks);
+  const Hasher hasher(settings.keys.hash_seed, settings.shards);
   const std::span<const Hold> records = records_in(memory, settings);
   preview.records.resize(records.size());
   preview.index.reserve(records.size());
@@ -94,9 +94,9 @@ HoldPreview HoldTable::preview(Bytes memory, const Settings& settings) {
     const HoldId id = records[record].id;
     // A record that still has this id later had the same tuple in between.
     std::atomic_thread_fence(std::memory_order_acquire);
-    const Key key = hasher.key(Flow(records[record].flow));
-    preview.records[record] = {id, key.shard, key.hash};
-    if (id != HoldId::kNone) preview.index.add(key.hash, record);
+    const uint64_t hash = hasher.hash(Flow(records[record].flow));
+    preview.records[record] = {id, hash};
+    if (id != HoldId::kNone) preview.index.add(hash, record);
   }
   return preview;
 }
@@ -107,21 +107,18 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
       records_(reinterpret_cast<Hold*>(&memory[records_offset(settings.shards)]), settings.max_flows),
       marks_(reinterpret_cast<ReplayMarks::Record*>(&memory[marks_offset(settings)]),
              mark_count(memory, settings)),
-      hasher_(settings.keys.hash_seed, settings.shards, settings.networks),
+      hasher_(settings.keys.hash_seed, settings.shards),
       index_(std::move(preview.index)),
-      shards_(std::make_unique_for_overwrite<ShardId[]>(settings.max_flows)),  // NOLINT(*-c-arrays)
       sizes_by_backend_(kMaxBackendsPerHost) {
   if (marks_.size() < settings.shards) throw std::invalid_argument("too little memory for the agent's table");
   if (!owner_of(memory)) {
     header_ = fresh;
     header_.version = kFormatVersion;
     header_.shards = static_cast<uint16_t>(settings.shards);
-    header_.networks = mark_of(hasher_.networks());
     order_stores();
     header_.magic = kMagic;
   }
-  if (header_.owner != fresh.owner || header_.shards != settings.shards ||
-      header_.networks != mark_of(hasher_.networks())) {
+  if (header_.owner != fresh.owner || header_.shards != settings.shards) {
     throw std::runtime_error("the agent's table is another host's");
   }
   if (header_.records_used > settings.max_flows) {
@@ -133,6 +130,7 @@ HoldTable::HoldTable(MutableBytes memory, const Settings& settings, const Header
   require_intact(header_.fenced_at >= Time{} && header_.fenced_at < Time{kLongestUptime});
   header_.version = kFormatVersion;
   ++header_.lives;
+  follow(settings.mapping);
   const auto previewed = std::min<uint32_t>(preview.records.size(), header_.records_used);
   for (uint32_t record = 0; record < previewed; ++record) take_up(record, preview.records[record]);
   unindexed_ = header_.records_used - previewed;
@@ -148,7 +146,7 @@ void HoldTable::index_more() {
   found.reserve(end - first);
   for (uint32_t record = first; record < end; ++record) {
     take_up(record);
-    if (records_[record].id != HoldId::kNone) found.emplace_back(note_shard(record), record);
+    if (records_[record].id != HoldId::kNone) found.emplace_back(hash_of(record), record);
   }
   constexpr size_t kAhead = 8;
   for (size_t at = 0; at < found.size(); ++at) {
@@ -187,17 +185,36 @@ void HoldTable::take_up(uint32_t record) {
 void HoldTable::take_up(uint32_t record, HoldPreview::Seen seen) {
   take_up(record);
   const Hold& hold = records_[record];
-  shards_[record] = seen.shard;
   if (hold.id == seen.id) return;
   if (seen.id != HoldId::kNone) index_.erase(seen.hash, record);
-  if (hold.id != HoldId::kNone) index_.add(note_shard(record), record);
+  if (hold.id != HoldId::kNone) index_.add(hash_of(record), record);
 }
 
-// Returns the hash.
-uint64_t HoldTable::note_shard(uint32_t record) {
-  const Key key = hasher_.key(records_[record].flow);
-  shards_[record] = key.shard;
-  return key.hash;
+void HoldTable::follow(const ShardMapping& mapping) {
+  if (mapping.step != hasher_.mapping().step) shards_.clear();
+  hasher_.follow(mapping);
+  header_.step = std::max(header_.step, mapping.step);
+  order_stores();
+}
+
+absl::InlinedVector<ShardId, 64> HoldTable::buckets_of(ShardId shard) const {
+  absl::InlinedVector<ShardId, 64> buckets{shard};
+  for (const NetworkMap* map : {hasher_.mapping().leading(), hasher_.mapping().trailing()}) {
+    if (map != nullptr) std::ranges::copy(map->buckets_of(shard), std::back_inserter(buckets));
+  }
+  std::ranges::sort(buckets);
+  buckets.erase(std::ranges::unique(buckets).begin(), buckets.end());
+  return buckets;
+}
+
+bool HoldTable::is_in(uint32_t record, ShardId shard) const {
+  if (record >= shards_.size()) shards_.resize(header_.records_used);
+  auto& shards = shards_[record];
+  if (!shards) {
+    const Key key = hasher_.key(records_[record].flow);
+    shards = {key.shard, hasher_.second_shard(key)};
+  }
+  return std::ranges::count(*shards, shard) > 0;
 }
 
 Bytes HoldTable::next_growth() const {
@@ -222,7 +239,7 @@ Hold* HoldTable::add(const Key& key, uint16_t backend, Seconds keep_until, Serve
   order_stores();
   hold.id = HoldId{header_.last_hold_id};
   index_.add(key.hash, record);
-  shards_[record] = key.shard;
+  if (record < shards_.size()) shards_[record].reset();
   ++sizes_by_backend_[backend];
   if (!key.flow.is_tcp()) ++udp_size_;
   ++unconfirmed_like(hold);

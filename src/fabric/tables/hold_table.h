@@ -14,7 +14,6 @@ namespace ff {
 struct HoldPreview {
   struct Seen {
     HoldId id;
-    ShardId shard;
     uint64_t hash;
   };
 
@@ -33,7 +32,7 @@ class HoldTable {
   struct alignas(64) Header {
     uint64_t magic;
     uint16_t version;
-    uint16_t networks;  // The mark of the map by which its minimums count, or 0.
+    MapStep step;  // The latest that an agent has taken with this table: see rule 15.
     NodeId owner;
     uint16_t shards;
     uint16_t keeps_udp_votes_s : 15;  // See kept_votes.h. It is 0 in the tables of earlier releases.
@@ -76,6 +75,10 @@ class HoldTable {
 
   // Some of the records that are indexed so far have been wiped out, as by a fault of the disk.
   bool has_lost_records() const { return has_lost_records_; }
+
+  void follow(const ShardMapping& mapping);
+  // An agent that has lost its copy of the maps must neither admit nor list until it has them again.
+  bool has_its_maps() const { return hasher_.mapping().step == header_.step; }
 
   Header& header() { return header_; }
   Revision& minimum(ShardId shard) { return minimums_[shard]; }
@@ -123,14 +126,15 @@ class HoldTable {
   Hold* at(uint32_t record) const { return record != HoldIndex::kNone ? &records_[record] : nullptr; }
   template <typename Accept>
   bool any_in(ShardId shard, Accept&& accept) const {
-    const auto has_one = [&](ShardId bucket) {
-      const auto is_one = [&](uint32_t record) { return shards_[record] == shard && accept(record); };
+    if (hasher_.mapping().step == MapStep::kNone) return index_.find_in(shard, accept) != HoldIndex::kNone;
+    const auto is_one = [&](uint32_t record) { return is_in(record, shard) && accept(record); };
+    return std::ranges::any_of(buckets_of(shard), [&](ShardId bucket) {
       return index_.find_in(bucket, is_one) != HoldIndex::kNone;
-    };
-    const NetworkMap* map = hasher_.networks();
-    return map != nullptr ? std::ranges::any_of(map->buckets_of(shard), has_one) : has_one(shard);
+    });
   }
-  uint64_t note_shard(uint32_t record);
+  absl::InlinedVector<ShardId, 64> buckets_of(ShardId shard) const;
+  bool is_in(uint32_t record, ShardId shard) const;
+  uint64_t hash_of(uint32_t record) const { return hasher_.hash(records_[record].flow); }
 
   size_t& unconfirmed_like(const Hold& hold) { return unconfirmed_[hold.flow.is_tcp() ? 0 : 1]; }
   bool is_wiped_out(uint32_t record) const;
@@ -143,8 +147,8 @@ class HoldTable {
   std::span<ReplayMarks::Record> marks_;
   Hasher hasher_;
   HoldIndex index_;
-  // NOLINTNEXTLINE(*-c-arrays): a vector would touch all its pages.
-  std::unique_ptr<ShardId[]> shards_;  // By record.
+  // By record, with a map: its tuple's two shards, once a list has needed them.
+  mutable std::vector<std::optional<std::array<ShardId, 2>>> shards_;
   std::vector<size_t> sizes_by_backend_;
   std::array<size_t, 2> unconfirmed_{};  // Of each protocol.
   size_t udp_size_ = 0;

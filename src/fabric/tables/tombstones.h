@@ -30,7 +30,7 @@ struct [[gnu::packed]] Print {
 };
 
 inline Key key_of(const Hasher& hasher, ShardId shard, const msg::Listed& listed) {
-  if (listed.lasts_s == 0) return hasher.key(listed.flow);
+  if (listed.lasts_s == 0) return hasher.key(listed.flow, shard);
   const uint32_t position = boost::endian::load_big_u32(PackedFlow<4>::of(listed.flow).client.data());
   return {listed.flow, shard, uint64_t{listed.flow.client.port} << 48 | position};
 }

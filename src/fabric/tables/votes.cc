@@ -304,10 +304,10 @@ void Votes::clear(ShardId shard) {
   buried_ -= std::exchange(by_shard_[shard].tombstones, {}).size();
 }
 
-msg::Listed Votes::listed(const Flow& flow, const Vote& vote) const {
+msg::Listed Votes::listed(ShardId shard, const Flow& flow, const Vote& vote) const {
   msg::Listed listed{flow};
   vote.describe(listed);
-  if (!seen_.empty()) seen_.list(hasher_.key(flow), listed);
+  if (!seen_.empty()) seen_.list(hasher_.key(flow, shard), listed);
   return listed;
 }
 

@@ -55,7 +55,7 @@ class Votes {
       if (is_watched()) gone.emplace_back(flow.unpack(), vote);
       return false;
     });
-    for (const auto& [flow, vote] : gone) tell(hasher_.key(flow), vote, VoteEvent::kGone);
+    for (const auto& [flow, vote] : gone) tell(hasher_.key(flow, shard), vote, VoteEvent::kGone);
   }
 
   // The tuple's route if it has one, or else any of its votes, or else a Route to no host.
@@ -64,7 +64,7 @@ class Votes {
   Vote* find(const Key& key, NodeId host) const {
     return table_.find(key, [&](const Vote& vote) { return vote.host == host; });
   }
-  msg::Listed listed(const Flow& flow, const Vote& vote) const;
+  msg::Listed listed(ShardId shard, const Flow& flow, const Vote& vote) const;
   const Tombstones& tombstones(ShardId shard) const { return by_shard_[shard].tombstones; }
   void each_buried(const Key& key, auto&& visit_host) const {
     tombstones(key.shard).each(Print::of(key), now(), [&](Print, NodeId host, auto...) { visit_host(host); });
@@ -87,7 +87,7 @@ class Votes {
         shard, [](const Vote&) { return true; },
         [&](const auto& flow, const Vote& vote) { visit(flow, vote, VoteEvent::kChanged); });
     seen_.each(shard, [&](const auto& flow, NodeId host, std::optional<uint32_t> isn) {
-      if (find(hasher_.key(flow.unpack()), host) != nullptr)
+      if (find(hasher_.key(flow.unpack(), shard), host) != nullptr)
         visit(flow, Vote{.host = host, .isn = isn.value_or(0)}, event_of(isn));
     });
   }
@@ -119,9 +119,8 @@ class Votes {
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
   // The tuples whose votes may have changed since the last call. None are noted before the first.
-  std::vector<Flow> take_changes() {
-    return std::exchange(changes_, std::vector<Flow>()).value_or(std::vector<Flow>());
-  }
+  using Changes = std::vector<std::pair<Flow, ShardId>>;
+  Changes take_changes() { return std::exchange(changes_, Changes()).value_or(Changes()); }
   // The tombstones that have come since the last call, while changes are noted.
   std::vector<std::pair<ShardId, msg::Listed>> take_burials() { return std::exchange(burials_, {}); }
   void ignore_changes() {
@@ -152,11 +151,12 @@ class Votes {
   void tell_buried(const Key& key);
 
   bool is_watched() const { return observer_ || changes_; }
-  void note_change(const Flow& flow) {
-    if (changes_ && (changes_->empty() || changes_->back() != flow)) changes_->push_back(flow);
+  void note_change(const Key& key) {
+    if (changes_ && (changes_->empty() || changes_->back() != std::pair(key.flow, key.shard)))
+      changes_->emplace_back(key.flow, key.shard);
   }
   void tell(const Key& key, const Vote& vote, VoteEvent event = VoteEvent::kChanged) {
-    note_change(key.flow);
+    note_change(key);
     if (observer_) observer_(key, vote, event);
   }
   void tell_all(const Key& key);
@@ -176,7 +176,7 @@ class Votes {
   size_t buried_ = 0;
   size_t inactive_ = 0;
   size_t udp_ = 0;
-  std::optional<std::vector<Flow>> changes_;
+  std::optional<Changes> changes_;
   std::vector<std::pair<ShardId, msg::Listed>> burials_;
   Observer observer_;
 };

@@ -157,8 +157,8 @@ TEST(Consoles, ChangeMatchesWithAMapAndFewCopies) {
   Settings& settings = plan.settings;
   settings.shards = 16;
   settings.panels.copies = 3;
-  settings.networks =
-      std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, settings.services, settings.shards));
+  settings.mapping = ShardMapping::founded_with(
+      std::make_shared<NetworkMap>(NetworkMap::lay_out(networks, settings.services, settings.shards)));
   Consoles stage(std::move(plan));
   stage.play_in(4);
   stage.darken(4);

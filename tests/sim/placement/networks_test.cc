@@ -25,7 +25,7 @@ Plan in_regions(Placement placement, size_t forwarders = 1) {
 }
 
 // Each site's networks are given to the one that is `off_by` further on.
-Plan mapped(Plan plan, SiteId off_by = 0) {
+ShardMapping::Map map_for(const Plan& plan, SiteId off_by = 0) {
   std::vector<MappedNetwork> networks;
   for (SiteId site = 0; site < kSitesInRegions; ++site) {
     for (uint8_t number = 0; number < 2 * kNetworksOfASite; ++number) {
@@ -33,8 +33,12 @@ Plan mapped(Plan plan, SiteId off_by = 0) {
                           static_cast<SiteId>((site + off_by) % kSitesInRegions)});
     }
   }
-  plan.settings.networks = std::make_shared<NetworkMap>(
+  return std::make_shared<NetworkMap>(
       NetworkMap::lay_out(networks, plan.settings.services, plan.settings.shards));
+}
+
+Plan mapped(Plan plan, SiteId off_by = 0) {
+  plan.settings.mapping = ShardMapping::founded_with(map_for(plan, off_by));
   return plan;
 }
 
@@ -149,6 +153,127 @@ TEST(Networks, StartupForwardersFindTheRoutesWithoutTheMap) {
   stage.progress.require_ready();
   stage.expect_all_go_on();
   EXPECT_LT(worst_delay_of_all(stage), 1s);
+}
+
+MapStage stage_of_move(const Stage& stage) { return stage.world.etcd.latest().mapping.stage(); }
+
+// Newcomers arrive all the while.
+void run_until(Stage& stage, MapStage wanted) {
+  for (int turns = 0; stage_of_move(stage) != wanted; ++turns) {
+    ASSERT_LT(turns, 1500);
+    if (turns % 5 == 0) stage.players.connect_newcomers(1);
+    stage.run_for(10ms);
+  }
+}
+
+void move_to(Stage& stage, const ShardMapping::Map& map) {
+  ASSERT_TRUE(stage.world.etcd.stage_map(map));
+  run_until(stage, MapStage::kSettled);
+}
+
+// Its players come from the networks of the map.
+Plan awaiting_a_map(Placement placement, size_t forwarders = 1) {
+  Plan plan = in_regions(placement, forwarders);
+  plan.later_maps = {map_for(plan)};
+  plan.traffic.longest_life = 1h;
+  return plan;
+}
+
+size_t votes_in(const Stage& stage) {
+  size_t votes = 0;
+  for (const ForwarderProcess& process : stage.fleet.forwarders) votes += process.forwarder()->status().votes;
+  return votes;
+}
+
+TEST(Moves, AFirstMapRefusesNobodyAndShortensTheWait) {
+  Stage stage(awaiting_a_map(Placement::kNearest, /*forwarders=*/2));
+  EXPECT_GT(waits_at_connect(stage)[180], 2 * kBetweenRegions);
+  move_to(stage, stage.world.plan.later_maps.front());
+  stage.run_for(3s);  // The panels follow their anchors.
+  EXPECT_LT(waits_at_connect(stage).back(), 2 * kWithinARegion + 3ms);
+  stage.expect_all_go_on();
+}
+
+TEST(Moves, ALaterMapPutsWrongEntriesRight) {
+  Stage stage(mapped(awaiting_a_map(Placement::kNearest), /*off_by=*/3));
+  EXPECT_GT(waits_at_connect(stage).front(), 2 * kBetweenRegions);
+  move_to(stage, stage.world.plan.later_maps.front());
+  EXPECT_LT(waits_at_connect(stage).back(), 2 * kWithinARegion + 3ms);
+  stage.expect_all_go_on();
+}
+
+TEST(Moves, OlderConnectionsAreFoundByTheNewMapOnceTheirOldVotesHaveGone) {
+  Plan plan = mapped(awaiting_a_map(Placement::kNearest), /*off_by=*/3);
+  plan.traffic.longest_write_gap = 5s;
+  Routed stage(plan);
+  stage.players.connect_newcomers(90, 2s);
+  stage.run_for(2s);
+  const size_t before = votes_in(stage);
+  ASSERT_TRUE(stage.world.etcd.stage_map(plan.later_maps.front()));
+  stage.run_for(10s);
+  ASSERT_EQ(stage_of_move(stage), MapStage::kSettled);
+  EXPECT_GE(votes_in(stage), before + 3 * 80);
+  stage.run_for(170s);
+  EXPECT_LE(votes_in(stage), 3 * 90U);
+  stage.stay_at(4, 5s);
+  stage.expect_all_go_on();
+}
+
+using AtEachStage = testing::TestWithParam<MapStage>;
+
+TEST_P(AtEachStage, AFabricWithNoEtcdOutlivesASitesLoss) {
+  Stage stage(awaiting_a_map(Placement::kAnywhere));
+  stage.connect();
+  stage.world.etcd.stage_map(stage.world.plan.later_maps.front());
+  run_until(stage, GetParam());
+  stage.world.etcd.stop();
+  stage.run_for(1s);
+  stage.darken(4);
+  stage.run_for(2s);
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(one.server->site == 4 ? one.ended.has_value() : !one.reset_by_fabric) << one.name();
+  stage.run_for(1s);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  stage.progress.require_open_connections_work();
+}
+
+TEST_P(AtEachStage, ItOutlivesARestartOfEveryNode) {
+  Plan plan = awaiting_a_map(Placement::kAnywhere);
+  plan.ledgers = false;
+  Routed stage(plan);
+  stage.connect();
+  stage.world.etcd.stage_map(plan.later_maps.front());
+  run_until(stage, GetParam());
+  stage.world.etcd.stop();
+  stage.run_for(1s);
+  for (Host& host : stage.fleet.hosts) host.crash(), host.restart();
+  stage.run_for(1s);
+  stage.world.etcd.start();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(15s);
+  EXPECT_EQ(stage_of_move(stage), MapStage::kSettled);
+  stage.stay_at(7, 2s);
+  stage.expect_all_go_on();
+}
+
+INSTANTIATE_TEST_SUITE_P(Moves, AtEachStage,
+                         testing::Values(MapStage::kStaged, MapStage::kJoint, MapStage::kRecording,
+                                         MapStage::kSwitched));
+
+TEST(Moves, AHostThatDiesBeforeItHasRecordedHoldsTheMoveUpUntilItIsForgotten) {
+  Plan plan = plan_with({1, 1, 1});
+  plan.later_maps = {std::make_shared<NetworkMap>(NetworkMap::lay_out(
+      std::array{MappedNetwork{Prefix::everything(true), 1}}, plan.settings.services, plan.settings.shards))};
+  Stage stage(plan);
+  stage.connect();
+  stage.world.etcd.stage_map(plan.later_maps.front());
+  run_until(stage, MapStage::kRecording);
+  stage.fleet.hosts.front().power_off();
+  stage.run_for(400s);
+  EXPECT_EQ(stage_of_move(stage), MapStage::kRecording);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  stage.run_for(40s);
+  EXPECT_EQ(stage_of_move(stage), MapStage::kSettled);
 }
 
 }  // namespace
