@@ -54,6 +54,7 @@ Entries from before 0.5.0 use these names:
 - [Panels: a few sites vote on each shard](panels.md) (0.5.0)
 - [Thirty-two sites](thirty-two-sites.md) (0.6.0)
 - [A map of networks](network-map.md) (0.6.0)
+- [Moving networks in a running fabric](moving-networks.md) (0.6.0)
 - [The two usual designs, built and drilled beside ours](usual-designs.md) (0.1.0)
 - [The wait at connect](wait-at-connect.md) (0.1.0)
 - [A client that meets a full accept queue twice is refused](full-accept-queue.md) (0.5.1)
