@@ -25,7 +25,7 @@ json await_successor(AdminClient& admins, const AdminClient::Question& question,
     const bool is_old = !state.is_null() && state.at("process") == before.at("process");
     if (!state.is_null() && !is_old && state.at("has_taken_over")) return state;
     if (is_old && state.at("under_way") == 0 && state.at("failures") > before.at("failures"))
-      throw std::runtime_error("the handover has failed, and the running process goes on\n" +
+      throw std::runtime_error("no new process has taken over\n" +
                                state.at("last_failure").get<std::string>());
     if (is_old) heard_at = clock_now();
     if (clock_now() > heard_at + kNewProcessAnswersWithin)

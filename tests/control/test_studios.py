@@ -112,6 +112,9 @@ def test_only_leaves_the_other_services_as_they_are(shared: Fabric) -> None:
     assert 'overlaps service "b"' in apply(fabric, table("a", "20000-21000"), "--only", "a", status=2)
     assert 'a service "c"' in apply(fabric, A, "--only", "c", status=2)
 
+    for half in ("a", "arena"):
+        assert "name both" in apply(fabric, table("arena", "20000-20999"), "--only", half, status=2)
+
     def add(name: str, ports: str) -> None:
         command = [PROGRAM, "service", "apply", file_of(fabric, table(name, ports), name), "--only", name]
         eventually(

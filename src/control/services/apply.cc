@@ -111,11 +111,29 @@ std::optional<size_t> continued_by(const Service& service, const ServiceList& wa
   return is_renamed ? std::optional(met[0]) : std::nullopt;
 }
 
+// Half of a rename would take another's ports, or close a game.
+void require_whole_renames(const std::set<std::string>& names, const ServiceList& file,
+                           const ServiceList& in_force) {
+  for (const Service& listed : file.services) {
+    for (const Service& old : in_force.services) {
+      if (listed.name == old.name || !overlap(listed, old)) continue;
+      const bool takes = names.contains(listed.name) && !names.contains(old.name);
+      const bool closes =
+          !names.contains(listed.name) && names.contains(old.name) && !find_named(file.services, old.name);
+      if (takes || closes)
+        throw InputError(fmt::format(
+            "--only: the file's {:?} overlaps service {:?}; to rename a service or move its ports, name both",
+            listed.name, old.name));
+    }
+  }
+}
+
 // The services in force, with those that are named taken from `file`, or removed if it lacks them.
 ServiceList with_only(const std::set<std::string>& names, const ServiceList& file,
                       const ServiceRecord& record) {
   if (!record.is_applied())
     throw Refused("refused: --only needs the other services in etcd, so apply a file with all of them once");
+  require_whole_renames(names, file, record.in_force);
   std::set<std::string> unknown = names;
   std::string text;
   for (const ServiceList* list : {&record.in_force, &file}) {
