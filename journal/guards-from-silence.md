@@ -52,6 +52,16 @@ So no mechanism went. The questions became steps of the guard, with one search a
 | Shutting within 350 ms. | A client that has moved near its host has its window back before its probe, and the held write puts that off. |
 | A hitch of under 200 ms calls the guards off. | An idle site is silent for longer, and a client's ACK with bytes in flight then passed for a loss. We saw that by reading. Now any packet from the site calls them off. |
 
+## The whole fabric
+
+In the twin of `experiments/young_moves.toml`, eight fresh seeds had 3 late among 1,037,528, and five held. Eleven earlier seeds had shown the faults of the SACK's number and of the ballot. The twin has no queues, so it cannot show the main gain, and **the whole load has not run with this change.**
+With all moved players going to the nearest site, none of 43,496 was late. For routers of 500, 750 and 1,000 ms the late in 10,000 went from 6.4, 365 and 1,563 to 5.5, 367 and 1,564.
+
+[The scenarios with slow nodes](slow-nodes-at-a-loss.md) still hold on 4 of 5 fresh seeds each. One UDP flow was refused after 2,003 ms, one silent client was reset after 2.2 s, and a starved agent, which guards nobody, had one late client.
+On sixteen sites 4 of 5 fresh seeds held. The one late connection that we traced there had a handshake of 408 ms and lost only its FIN.
+
+With Linux's sockets on the kernel's path, over IPv4 and IPv6, each of eight clients that lost two segments got its early SACK. They were 0.90 to 0.92 s late on calm cores, and up to 1.9 s beside other labs.
+
 ## What stays late
 
 - **A write and its FIN between the farthest sites.** The question, the write, its ACK and the FIN each cross a link of 171 ms, and Linux waits half a round trip before it believes that the SACK was wrong. We found no packet that shortens that wait, or that tells a FIN from a last byte.

@@ -1,5 +1,6 @@
 """Linux's own TCP, far from its server, loses a write and what follows it as its site is lost."""
 
+import errno
 import os
 import select
 import socket
@@ -43,6 +44,28 @@ def join_all(arena: Arena) -> list[Match]:
     return matches
 
 
+def join_at_once(arena: Arena, count: int) -> tuple[list[socket.socket], list[socket.socket]]:
+    """The clients, and their servers in any order. A fabric refuses some while its machine stands still."""
+    for listener in arena.listeners:
+        listener.listen(count)
+    clients: list[socket.socket] = []
+    for _ in range(10):
+        trying = [arena.lab.open(FAMILIES[number % 2]) for number in range(count - len(clients))]
+        for client in trying:
+            client.setblocking(False)
+            client.connect_ex((arena.lab.vips[client.family], PORT))
+        for client in trying:
+            assert select.select([], [client], [], 60)[1], "it was neither accepted nor refused"
+            error = client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            assert error == 0 or (error == errno.ECONNREFUSED and not STRICT)
+            if error == 0:
+                clients.append(client)
+            else:
+                print("a client was refused")
+    assert len(clients) == count
+    return clients, [readable(arena.listeners, 10)[0].accept()[0] for _ in clients]
+
+
 def lose_site(lab: Lab) -> threading.Thread:
     """Returns as its forwarder ends. The command itself may outlast the router's gap."""
     ending = os.pidfd_open(processes_that_mention(lab.info["forwarders"][PLAYERS_SITE]["config"])[0])
@@ -82,13 +105,8 @@ def test_two_lost_segments_arrive_whole(tmp_path: Path) -> None:
 
 def test_an_agent_that_dies_leaves_no_window_shut(tmp_path: Path) -> None:
     """The clients are idle, so no server's answer opens it. Those that serve as canaries keep theirs."""
-    with Lab(tmp_path, topology=FAR) as lab:
-        arena = Arena(lab)
-        clients = [lab.open(family) for family in FAMILIES * 120]
-        for client in clients:
-            client.setblocking(False)
-            client.connect_ex((lab.vips[client.family], PORT))
-        servers = [readable(arena.listeners, 10)[0].accept()[0] for _ in clients]
+    with Lab(tmp_path, topology=topology(150, 90, True, site_rtt_ms=140)) as lab:
+        clients, servers = join_at_once(Arena(lab), 240)
         hosts = [lab.backend(site, 0) for site in (1, 2)]
         lab.do("site_down", site=PLAYERS_SITE)
         for _ in turns(2, 0.01):
