@@ -16,7 +16,7 @@ It needs no setting. The datagram names its server, so the only other answer was
 ## Who decides that the client has changed
 
 The forwarder's kernel reads no ids, so the old gate sees the datagram first. It cannot tell a new match from the last one's straggler, or from a forgery. So it waits 300 ms for its own client,
-unless that has been silent for seconds. A client that plays therefore never loses its tuple. If the old host is silent, the ingress decides.
+unless that has been silent for seconds. A client that plays therefore never loses its tuple. If the old host is silent, the ingress decides, after the same wait. Without that wait a straggler moved a live match during its agent's restart, in four of ten real runs.
 
 The random runs then showed stragglers taking quiet clients back to their last servers, and one such server's death resetting the live match. A young hold now knows the hosts
 that its tuple has just left, as 31 bits. It takes three datagrams to go back to one of those, or to draw an error.

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import socket
 import sys
+import time
 from pathlib import Path
 from socket import AF_INET, AF_INET6, SOCK_DGRAM
 
@@ -21,6 +22,7 @@ ports = [{port}]
 affinity = {{ offset = 0, length = 8 }}
 """
 NOBODY = bytes(8)
+LINGER_S = 15  # No datagram is later than this.
 # It answers every datagram, whatever that names, and signs the answer.
 SERVER = """
 import select, socket, sys
@@ -41,11 +43,13 @@ class Console:
         self.socket = lab.connect(family, SOCK_DGRAM)
         self.numbers = itertools.count()
         self.first_server = b""
+        self.changed_at = 0.0
 
     def is_answered(self, server: bytes, *late: bytes) -> bool:
         """It sends once to the server, behind the late datagrams of earlier matches."""
         for name in late:
-            self.socket.send(name + b"late")
+            if name != NOBODY or time.monotonic() < self.changed_at + LINGER_S:
+                self.socket.send(name + b"late")
         self.socket.send(sent := server + next(self.numbers).to_bytes(4, "big"))
         while readable([self.socket], 0.05):
             answer = self.socket.recv(99)
@@ -57,6 +61,7 @@ class Console:
         return False
 
     def join(self, server: bytes) -> None:
+        self.changed_at = time.monotonic()
         stopwatch = Stopwatch()
         while not self.is_answered(server):
             assert stopwatch.running_s < 1

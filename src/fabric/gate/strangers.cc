@@ -1,9 +1,10 @@
 #include "fabric/gate/strangers.h"
 
+#include "fabric/placement/named_servers.h"
+
 namespace ff {
 namespace {
 
-constexpr Duration kWait = 300ms;  // A client that plays sends more often than that.
 constexpr size_t kFewestOfAClient = 3;
 constexpr size_t kMostKept = 32;  // Of one hold.
 constexpr size_t kMostLines = 16384;
@@ -22,7 +23,7 @@ void Strangers::take(const Hold& hold, NodeId from, NodeId named, Bytes packet, 
   if (lines_.size() == kMostLines && !wait_at(hold)) return counters_.add(Counter::kDropBacklogFull);
   Line& line = lines_.try_emplace(hold.id, Line{now}).first->second;
   if (std::exchange(line.named, named) != named) line.count = 0;
-  const bool has_waited = now - line.since >= kWait;
+  const bool has_waited = now - line.since >= kStrangerWaits;
   message.may_be_late = is_young && (++line.count < kFewestOfAClient || !has_waited);
   if (message.may_be_late && formers.may_have(named)) return counters_.add(Counter::kDropNoRoute);
   if (has_waited) {
@@ -52,7 +53,7 @@ Time Strangers::tick() {
   if (!reviews_.due(clocks_.now())) return reviews_.next();
   for (auto line = lines_.begin(); line != lines_.end();) {
     const Duration waited = clocks_.now() - line->second.since;
-    if (waited >= kWait) empty(line->second, /*sends=*/waited < 2 * kWait);
+    if (waited >= kStrangerWaits) empty(line->second, /*sends=*/waited < 2 * kStrangerWaits);
     line = waited >= kMargin ? lines_.erase(line) : std::next(line);
   }
   return reviews_.next();

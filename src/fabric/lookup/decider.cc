@@ -142,11 +142,17 @@ bool Decider::leaves_silent_host(Case& open_case) {
     return false;
   const NodeId named = named_host(node_, open_case.backlog.packets().back().bytes);
   if (named == NodeId::kNone || !node_.peers.alive(named)) return false;
-  Backlog backlog = std::move(open_case.backlog);
-  backlog.drop_expired(node_);
-  while (!backlog.empty() && named_host(node_, backlog.front().bytes) != named) backlog.pop_front();
+  // Unless that host's clients are lost anyway, its own must have been silent for as long as a gate waits.
+  const std::span<const Backlog::Kept> kept = open_case.backlog.packets();
+  size_t earlier = kept.size() - 1;
+  while (earlier > 0 && named_host(node_, kept[earlier - 1].bytes) == named) --earlier;
   const Key key = open_case.key;
   const Route former = open_case.likeliest();
+  const bool is_lost = candidates == Candidates::kDead && ff::spared_for(node_, key.flow, former.host) == 0s;
+  if (!is_lost && node_.now() - kept[earlier].received < kStrangerWaits) return false;
+  Backlog backlog = std::move(open_case.backlog);
+  for (; earlier > 0; --earlier) backlog.pop_front();
+  backlog.drop_expired(node_);
   cases_.erase(open_case);
   openings_.take_over(key, std::move(backlog),
                       {former, FormerHosts{}.with(former.host), /*may_be_late=*/true});

@@ -96,7 +96,7 @@ void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time
 void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time received, Route route,
                                 DatagramName name) {
   const NodeId named = named_host(node_, packet.bytes);
-  const bool may_leave = named != NodeId::kNone && named != route.host;
+  const bool may_leave = named != NodeId::kNone && (named != route.host || cases_.find(key) != nullptr);
   if (!may_leave && is_in_grace(node_, key.flow, route.host)) {
     node_.counters.add(Counter::kTunnelled);
     return node_.tunnel(route, packet.bytes, name);

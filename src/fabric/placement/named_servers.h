@@ -8,6 +8,9 @@
 
 namespace ff {
 
+// A datagram that names another server than its flow's waits so long. A client that plays sends more often.
+constexpr Duration kStrangerWaits = 300ms;
+
 inline std::optional<NamedServer> named_server(const Knowledge& node, const Packet& packet) {
   const std::optional<ServiceId> service =
       node.services.have_ids() ? node.services.admitting(packet.flow) : std::nullopt;

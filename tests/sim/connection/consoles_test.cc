@@ -53,7 +53,7 @@ struct Consoles : Stage {
     expect_all_in(site);
   }
   // The last datagram of each one's last match comes again, at any forwarder that runs.
-  void replay_last_match() {
+  void replay_last_match(bool at_its_own_ingress = false) {
     for (size_t turn = 0; const Client* client : playing()) {
       const Connection& last = *client->connection().previous;
       std::array<uint8_t, kMessageBytes + sizeof last.server_id> payload;
@@ -65,7 +65,9 @@ struct Consoles : Stage {
           build_udp(space, last.flow, Direction::kToServer,
                     Bytes(payload).first(last.server_id != 0 ? payload.size() : kMessageBytes));
       world.history.note_sent(packet, const_cast<Connection*>(&last));
-      fleet.forwarders[turn++ % fleet.forwarders.size()].receive_from_player(copy_of(packet));
+      (at_its_own_ingress ? *router.route(last.flow, last.nearest_site)
+                          : fleet.forwarders[turn++ % fleet.forwarders.size()])
+          .receive_from_player(copy_of(packet));
     }
   }
 };
@@ -134,6 +136,23 @@ TEST(Consoles, KeepTheirNewMatchWhenTheLastOnesHostReturns) {
   stage.hosts_of(0).front()->set_unplugged(false);
   stage.kill_every_forwarder(300ms);
   stage.expect_to_go_on_in(1);
+}
+
+TEST(Consoles, AreNotMovedByLateDatagramsWhileTheirHostIsSilent) {
+  for (const Duration grace : {0s, 9s}) {
+    Plan plan = Consoles::plan_of();
+    plan.settings.services.front().grace = grace;
+    Consoles stage(std::move(plan));
+    stage.play_in(1);
+    const uint64_t opened = stage.fleet.counters()[Counter::kOpened];
+    stage.hosts_of(1).front()->set_unplugged(true);
+    stage.run_for(500ms + grace / 3);
+    stage.replay_last_match(/*at_its_own_ingress=*/true);
+    stage.run_for(400ms);
+    stage.hosts_of(1).front()->set_unplugged(false);
+    stage.expect_to_go_on_in(1);
+    EXPECT_EQ(stage.fleet.counters()[Counter::kOpened], opened);
+  }
 }
 
 TEST(Consoles, ChangeMatchesBetweenRestarts) {
