@@ -68,6 +68,8 @@ Hold* Agent::find_hold(const Flow& /*flow*/) { return nullptr; }
 
 void Agent::on_vanished_server(const Flow& /*flow*/) {}
 void Agent::on_overload() {}
+void Agent::on_news(std::span<const HoldNews> /*news*/, Time /*now*/) {}
+void Agent::before_rest() { parts_->node.transport.flush_before_rest(); }
 
 LiveServices& Agent::services() { return parts_->node.services; }
 
@@ -138,6 +140,8 @@ std::string_view Agent::reply_fault() const { return {}; }
 bool Agent::replies_seem_lost() const { return false; }
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::in_large_fabric() const { return false; }
+
+std::span<const Hold> Agent::records() const { return {}; }  // NOLINT(*-to-static)
 
 HostSample Agent::sample() const { return {}; }  // NOLINT(*-to-static)
 

@@ -146,6 +146,8 @@ bool Forwarder::in_large_fabric() const { return false; }
 
 void Forwarder::on_overload() {}
 
+void Forwarder::before_rest() { parts_->node.transport.flush_before_rest(); }
+
 void Forwarder::on_backlog() {}
 
 ForwarderStatus Forwarder::status() const {
