@@ -49,7 +49,8 @@ void measure(size_t count, bool v4) {
       "{} IPv{} networks: {} kB stored, {} kB in memory, {} ms to load; a key takes {} ns, and {} with no "
       "map\n",
       count, v4 ? 4 : 6, bytes.size() / 1000, memory / 1000, bench::ratio(load.count(), 1e6),
-      ns_for_a_key({1, kShards, {stored, &stored->map}}), ns_for_a_key({1, kShards}));
+      ns_for_a_key({1, kShards, ShardMapping::founded_with({stored, &stored->map})}),
+      ns_for_a_key({1, kShards}));
 }
 
 }  // namespace

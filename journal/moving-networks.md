@@ -22,6 +22,8 @@ The price is that a move cannot end without each host, or its being forgotten. T
   The fence is now one step behind the gate's own, which is also simpler. `FENCE_STAYS` is that first rule.
 - Writing it showed that a lookup could be confirmed, and read the old shard after its votes had been freed. So the steward waits 5 s before the last step.
 
+The largest searches were safe with 50 and 56 million states, for two new processes, and 22 million, for five copies with deposits.
+
 ## Who frees the old votes
 
 A home that dropped the votes which its own map has elsewhere would be wrong whenever it lags by a whole move, and has just copied the new votes from its fellows. A fence on copies would have had to pass from home to home.
@@ -34,7 +36,7 @@ A SYN whose runner is outside the first panel still takes them in turn, since it
 
 ## Messages
 
-A proposal, a read and a witness's question name their shard, as its difference from the bucket. That is one byte with no map. An admit has its round's step, which is another. It needs no second epoch: the runner gives the
+A proposal, a read and a witness's question name their shard, as its difference from the bucket. That is one byte with no map. An admit has its round's step, which is another. A turn of the inbox is counted in bytes, so the longer proposals left 1,494 openings in a test of overload that wants over 1,500. The turn grew from 16 to 17 kB. An admit needs no second epoch: the runner gives the
 latest revision up to which both of its epochs were current.
 
 ## The map's way to the nodes

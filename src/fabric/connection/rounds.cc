@@ -35,6 +35,21 @@ Duration time_for_resend(const Node& node, const Vote& earlier) {
   return left > Duration{} ? std::min(left, kDeadline) : kDeadline;
 }
 
+// For a tuple that moves. A SYN may have to follow a vote that only the first shard has, and would then meet
+// its own in the second. So unless its runner would know of that vote, it takes its shards in turn.
+template <typename Round>
+Round* add_twin(Pending<Round, false>& rounds, Round& round, const Seats& seats) {
+  const Key& key = round.key;
+  if (round.other_shard == key.shard || (key.flow.is_tcp() && !seats.votes(key.shard))) return nullptr;
+  Round& twin = rounds.add(key);
+  const uint64_t id = twin.id;
+  twin = round;
+  twin.id = id;
+  std::swap(twin.key.shard, twin.other_shard);
+  twin.twin = &round;
+  return round.twin = &twin;
+}
+
 }  // namespace
 
 void Rounds::on_open(Peer& from, const msg::Open& open) {
@@ -100,17 +115,8 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   if (follows_another_syn && unrouted_vote(home_.votes(), key, voted) == nullptr)
     node_.transport.send(ingress, msg::Reused{open.id});
   const EtcdRevision claims = voted != NodeId::kNone ? EtcdRevision::kNone : own_claims();
-  // A SYN may have to follow a vote that only the first shard has, and would then meet its own in the second.
-  if (round.other_shard != key.shard && (!key.flow.is_tcp() || home_.seats().votes(key.shard))) {
-    Round& twin = rounds_.add(key);
-    const uint64_t id = twin.id;
-    twin = round;
-    twin.id = id;
-    std::swap(twin.key.shard, twin.other_shard);
-    twin.twin = &round;
-    round.twin = &twin;
-    begin(twin, host, voted != NodeId::kNone ? kEveryEtcdRevision : claims);
-  }
+  if (Round* twin = add_twin(rounds_, round, home_.seats()))
+    begin(*twin, host, voted != NodeId::kNone ? kEveryEtcdRevision : claims);
   begin(round, host, claims);
 }
 
