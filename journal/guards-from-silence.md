@@ -67,6 +67,9 @@ With Linux's sockets on the kernel's path, over IPv4 and IPv6, each of eight cli
 - **A write and its FIN between the farthest sites.** The question, the write, its ACK and the FIN each cross a link of 171 ms, and Linux waits half a round trip before it believes that the SACK was wrong. We found no packet that shortens that wait, or that tells a FIN from a last byte.
   The homes of the new site could ask 100 ms sooner, but each would search its votes and ask five times as many clients, in its busiest second. That was not built.
 - **A lone FIN after a write whose ACK is on its way.** That ACK starts the probe's timer again, at two handshakes and 200 ms. The table above leaves these out: they are 110 in a million, before and after. Only a shorter handshake helps.
+- **A busy client that has sent over 64 kB, and loses a write and its FIN.** The early SACK carries the ISN, which Linux takes only within a window of its oldest byte. That was the one late byte of the eight seeds. Their two FINs look like the lone ones that we traced in earlier seeds.
 - **A quiet client that first writes behind a router of seconds.** To reach those 12 of 834, every idle client would need an error twice a second.
 - **A socket with `IP_RECVERR` behind a slow router.** Linux undoes a back-off only for an error that quotes the oldest unacknowledged byte, and an idle socket accepts that number too.
 - **The median added delay** is unchanged, at 52 ms in the twin. A client that has lost nothing could keep its window if its answer went on to the host, which would cost four million more lookups in the whole load's worst second.
+
+The whole load's `fabric_delay_ms.max` of about 5 s is not traced. One twin had 2.8 s, with no connection later than 1.3 s.
