@@ -25,4 +25,7 @@ That left the host which no steward reaches, and the guards in the reprieves had
 **What is left** has nothing to do with removal. If a partition runs through the sites, each side can have forwarders in a majority of them, and the side without etcd sees just what it would had the rest died (`GAP=1`).
 That is the known issue `two-fabrics`.
 
+The simulator sees a broken fence only if a flow then moves. `experiments/serves_though_stopped.patch` has it fail as soon as such a host hands its server a packet. About 1,700 random runs had no such packet,
+once the resets that a finished agent sends its servers were left out. It has yet to be tried on all the scripted tests.
+
 **Tests.** `APastQuorum.*`, with forwarders that run on, resume together or apart, or reboot. Eight of the twelve fail without vouchers. `KnownIssueTwoFabrics.*` has what is left.

@@ -8,6 +8,9 @@
 | 300000614, 300006727, 400002809, 400003033 | A restarted agent chose its exits only with a beat, and dropped the SYN-ACK that came before. | It chooses at once, and the ingress that has sent the SYN will do. | `Exits.AnAgentThatHasJustStartedSendsItsFirstReplies`, which was an expected failure. |
 | 300005621 | A held-up forwarder left a SYN for its repeat when it was 1.4 s old. The repeat had gone to a sibling, which did the same. | No SYN older than its client's first timeout is left. | The seed alone. |
 
-Seed 300009550, in which a forwarder was not announced again within the judge's time, is inferred to be the known issue `lossy-site-returns-late`: a replay with other draws showed that forwarder taking the run's many brief cuts for lossy links. The refusal in seed 400001766 comes four seconds after such cuts, while its grants still take detours. Seed 400004373 is `first-datagram-dies-with-a-site`.
+In seeds 400019951 and 400021012 a forwarder was not announced again within the judge's time. It had taken the runs' many brief cuts for lossy links, which is the known issue `lossy-site-returns-late`. The same is inferred for 300009550, from a replay with other draws. The refusal in seed 400001766 comes four seconds after such cuts, while its grants still take detours. Seed 400004373 is `first-datagram-dies-with-a-site`.
+
+In seed 400021717 a frozen site was cut off, with another, before it woke. To the rest it had died alone, so its UDP flows got the errors that the guarantees allow for an isolated site.
+In seeds 400022138 and 400022375 an isolated site's flows got them just after `reset_after_ms`, where the deadline left up to a second more.
 
 Seed 400001843 was the judge's fault. It kept the roll in 16 bits, so with 31 sites it missed that a majority had lost the host.
