@@ -346,8 +346,10 @@ Time answer_owed_from(const Story& story, const Record& record) {
       owed = std::max(owed, counts < tries.size() ? tries[counts].at - story.client_rtt / 2 : division.until);
   }
   for (const Happening& fault : record.faults()) {
-    if (record.grace() > Duration{} && may_be_a_silent_hosts(story, fault, record))
-      owed = std::max(owed, std::min(fault.end, fault.at + record.grace()));
+    if (record.grace() == Duration{} || !may_be_a_silent_hosts(story, fault, record)) continue;
+    // Once the host is back only the client's next try can be answered, and it may have doubled its wait.
+    const Time grace_ends = fault.at + record.grace();
+    owed = std::max(owed, fault.end < grace_ends ? fault.end + (fault.end - story.first_sent) : grace_ends);
   }
   return owed;
 }

@@ -137,19 +137,19 @@ Spans own_outages(const Journey& journey) {
   return joined(std::move(found), {});
 }
 
-std::optional<Ground> ground_for_reset(const Journey& whole, const OutageRule& rule, Time reset_at) {
-  const Journey journey = after_grace(whole, rule, reset_at);
+std::optional<Ground> ground_for_reset(const Journey& journey, const OutageRule& rule, Time reset_at) {
+  const Journey spared = after_grace(journey, rule, reset_at);
   const auto is_then = [&](const Span& outage) { return allows(outage, reset_at); };
-  if (std::ranges::any_of(long_ones(journey.is_udp ? journey.without_exit : own_outages(journey), rule),
+  if (std::ranges::any_of(long_ones(spared.is_udp ? spared.without_exit : own_outages(spared), rule),
                           is_then))
     return Ground::kPathOut;
   // A UDP flow that is only cut off must wait, and go on.
-  if (journey.is_udp) {
-    if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
-    return was_unheard(journey, rule, reset_at) ? std::optional(Ground::kUnheard) : std::nullopt;
+  if (spared.is_udp) {
+    if (met_lost_host(spared, rule, reset_at)) return Ground::kHostLost;
+    return was_unheard(spared, rule, reset_at) ? std::optional(Ground::kUnheard) : std::nullopt;
   }
-  if (met_lost_host(journey, rule, reset_at)) return Ground::kHostLost;
-  return met_long_cut(journey, rule, reset_at) ? std::optional(Ground::kMetLongCut) : std::nullopt;
+  if (met_lost_host(spared, rule, reset_at)) return Ground::kHostLost;
+  return met_long_cut(spared, rule, reset_at) ? std::optional(Ground::kMetLongCut) : std::nullopt;
 }
 
 }  // namespace ff::lab

@@ -36,7 +36,7 @@ class PolicingTest : public testing::TestWithParam<bool> {
                               .repeat = packets};
     EXPECT_EQ(bpf_prog_test_run_opts(programs_.object().program("tunnelling_at_card"), &options), 0);
     Counters counted;
-    memory_.rules.count_drops(counted);
+    memory_.rules.count_drops(counted, [](const Flow&) {});
     last_verdict_ = options.retval;
     return counted;
   }

@@ -36,6 +36,13 @@ bool is_buried(const msg::Admit& admit, const Hold& hold, const Packet& packet, 
   return hold.is_sealed() && packet.seq == hold.isn && admit.ballot <= seal_of(hold, clocks).ballot;
 }
 
+bool may_open(const Packet& packet) { return packet.is_syn() || packet.kind == PacketKind::kUdp; }
+
+bool is_spent(const msg::Admit& admit, const Hold& hold, const Packet& packet, bool is_copy,
+              const Clocks& clocks) {
+  return is_buried(admit, hold, packet, clocks) || repeats_request(hold, packet, is_copy);
+}
+
 }  // namespace
 
 GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
@@ -53,7 +60,7 @@ GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const
       backends_(parts.backends) {}
 
 void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
-  if (!packet.is_syn() && packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
+  if (!may_open(packet)) return node_.counters.add(Counter::kDropMalformed);
   if (!table_.header().minimums_read) return node_.counters.add(Counter::kDropGateShut);
   const Key key = node_.hasher.key(packet.flow);
   if (listing_.is_too_old(admit, key)) {
@@ -67,7 +74,7 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
   const bool is_copy = !is_new && key.flow.is_tcp() && has_come_before(admit, *hold);
-  if (!is_new && (is_buried(admit, *hold, packet, node_.clocks) || repeats_request(*hold, packet, is_copy))) {
+  if (!is_new && is_spent(admit, *hold, packet, is_copy, node_.clocks)) {
     hold->on_lookup(to_seconds(node_.now()));
     return node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
   }

@@ -88,7 +88,7 @@ void Decider::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return cases_.close(open_case, Counter::kDropNoRoute);
-  if (node_.services.have_ids() && leaves_silent_host(open_case)) return;
+  if (leaves_silent_host(open_case)) return;
   note_own_host(node_, open_case);
   const bool moved = has_moved(node_, open_case);
   if (open_case.observe(node_, seats_) && (moved || is_short_of_time(node_, open_case))) {
@@ -136,6 +136,7 @@ void Decider::advance(Case& open_case) {
 
 // Rule 13. No gate can say that the client has changed servers. Returns whether it has closed the case.
 bool Decider::leaves_silent_host(Case& open_case) {
+  if (!node_.services.have_ids()) return false;
   const Candidates candidates = open_case.candidates(node_);
   if (open_case.backlog.empty() || !node_.peers.has_quorum() || candidates == Candidates::kNone ||
       candidates == Candidates::kAlive)

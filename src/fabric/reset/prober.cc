@@ -96,12 +96,12 @@ std::map<NodeId, Prober::Trouble> Prober::find_troubled_hosts(Duration grace) {
   const auto look_at = [&](const Peer& peer) {
     // A stalled agent's verdict is seconds away, and its clients' answers would be too old by then.
     if (!node_.peers.doubted(peer) || node_.peers.stalled(peer)) return;
+    const Duration spared = peer.departed ? Duration{} : grace;
     if (const Duration left = grace_left(node_.peers, grace, peer.info.id); left > Duration{}) {
       grace_ends_at_ = std::min(grace_ends_at_, node_.now() + left);
-    } else {
-      note(peer.info.id, node_.peers.health(peer) == Health::kDead,
-           peer.departed ? node_.peers.trouble(peer) : node_.peers.trouble(peer) - grace);
+      return;
     }
+    note(peer.info.id, node_.peers.health(peer) == Health::kDead, node_.peers.trouble(peer) - spared);
   };
   for (const SiteMembers& site : membership.sites) {
     for (const HostRecord& host : *site.hosts) look_at(*node_.peers.find(host.node.id));
