@@ -78,7 +78,11 @@ TEST_F(AdminTest, StatusHasTheMachinesFields) {
 TEST_F(AdminTest, MetricsHaveEveryCounter) {
   const std::string metrics = fetch("/metrics");
   for (const auto& [family, cause] : kCounterNames) {
-    const std::string labels = cause.empty() ? "" : fmt::format("{{cause=\"{}\"}}", cause);
+    const bool has_service =
+        cause != "no_service" &&
+        (family == "ended_connections" || family == "refused_connections" || family == "reset_connections");
+    const std::string labels =
+        cause.empty() ? "" : fmt::format("{{cause=\"{}\"{}}}", cause, has_service ? ",service=\"game\"" : "");
     EXPECT_THAT(metrics, HasSubstr(fmt::format("\nflowfabric_{}_total{} ", family, labels)));
   }
   EXPECT_THAT(metrics, HasSubstr("{cause=\"stray\"} 12345678901\n"));

@@ -56,7 +56,7 @@ def test_fields_have_the_names_of_the_source():
     layouts = re.findall(r'^  (?:\{ ")?([A-Z]\w+)(?:",| =) "(.*)"', DISSECTOR.read_text(), re.MULTILINE)
     assert layouts
     for name, layout in layouts:
-        body = re.search(rf"^struct {name} \{{(.*?)^\}}", source, re.MULTILINE | re.DOTALL)[1]
+        body = re.search(rf"^struct {name} \{{(|.*?^)\}}", source, re.MULTILINE | re.DOTALL)[1]
         members = re.findall(r"^  (?! |static)[^(/\n]*?(\w+)(?: =\s+[\w:]+|\{\})?;", body, re.MULTILINE)
         assert [field.split(":")[0] for field in layout.split()] == members, name
 
