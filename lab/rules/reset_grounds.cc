@@ -105,7 +105,10 @@ bool is_last_moment(const Span& outage, Time reset_at) {
 // The other sites time the outage from its start, since they cannot know that the flow has opened in it.
 bool was_unheard(const Journey& journey, OutageRule rule, Time reset_at) {
   rule.counts_from = Time::min();
-  const auto is_due = [&](const Span& lost) { return is_last_moment(lost, reset_at); };
+  // The wait for the last moment is over before a grace is.
+  const auto is_due = [&](const Span& lost) {
+    return rule.grace > Duration{} ? allows(lost, reset_at) : is_last_moment(lost, reset_at);
+  };
   const int sites = static_cast<int>(journey.without_path.size());
   const int lost_by = met_lost_host(journey, rule, reset_at) ? sites / 2 + 1 : sites - 1;
   return std::ranges::any_of(long_ones(lost_to(journey, lost_by), rule), is_due);
