@@ -209,4 +209,32 @@ a whole number of forwarders and hosts in each column. There is one run, on a fr
 **Run 25,** of commit f9ff6903 and seed 2, was valid and did not hold: 1,031 were late, 213 of them only with a FIN, and 135,171 were refused in the loss. No answer was wrong, no reset was late, and nobody was refused in a calm.
 [Its table](where-the-time-goes.md#the-second-table-after-the-first-work-on-speed) has the rest. It took 33 core-hours, seven of them for a first set of machines that was given back unused.
 
-Not run at the whole size: two more seeds, the four variants, and 1,200 forwarders.
+## The whole on one machine again, and tenths on steady cores
+
+None of these was void, and none had a wrong answer. [The storm's newcomers](newcomers-in-the-storm.md) has the tenths on twelve forwarders, and the smaller trials.
+
+| Run | Scenario | Commit | Clock | Late; only a FIN | Resets late; the last, ms | Refused: in the fault; in a calm | Verdict |
+|---|---|---|--:|--:|--:|--:|---|
+| 26 | The whole, seed 3101 | 27e18c35 | 47 | 424; 163 | 0; 1,996 | 70,606; 0 | Broken by lateness. [Its table](where-the-time-goes.md#the-third-table-one-machine-again) |
+| 27 | A tenth, one neighbour | 27e18c35, with the longer line | 2 | 0; 0 | 0; 1,733 | 6,441; 0 | **Held** |
+
+**One neighbour is a matter of cores.** Run 27 had an idle machine, on which a calm forwarder used 0.28 of a core, and the neighbour's 0.67 in the loss. Run 21 had a starved one, where the calm
+took 0.56. The neighbour gets every moved player's lookup and twice its packets, which is 2.4 times its calm. So it needs a calm of under 0.4, and the same work must not be twice as dear.
+
+**A cut is a slow router.** In run 24 the cut-off site drew its players until it had missed the others for 200 ms and lowered its route, and only then did the router begin. The four late
+connections that were listed lost a first try to the cut, and two of them their resend 360 and 420 ms into it. No forwarder there can pass a packet on. To lower the route sooner would
+move a site's players at every short stall, which [collapsed runs 4 and 5](#the-whole-scenario-on-fifty-columns). We did not try it.
+
+## Kestrel's own fleet
+
+**The question.** Do 1,200 forwarders carry the whole load through the loss, and where does their time go? Run 26 took 82 of the machine's 125 GB, which leaves no room for 900 more forwarders beside its other work.
+Twenty machines of 8 cores give each column two hosts in every site, and let the clock be twelve times slower. There is one run, for 60 core-hours at most. It is void by the drill's own rules.
+
+**Run 28 was void:** the lab's links dropped 17 million datagrams. It had seed 3102, a clock that was 14 times slower, and commit bf1b10fc with [the longer line](newcomers-in-the-storm.md#those-who-stand-in-line). It took 46 core-hours.
+One machine lost 52% of its CPU to its host, where the others lost 1 to 22% and were idle for over half of the time. We had not vetted them, and there was no time for a second run.
+
+Nobody was misrouted, wrongly reset or left hanging. But 1.4 million were late, 153,000 resets were late, and 858,000 were refused, 546,000 of them in a calm. The slow machine's own players made 190,000 of those refusals.
+[Its table](where-the-time-goes.md#the-fourth-table-1200-forwarders-void) shows the costs all the same. From the third second after the loss, local lookups rose to 18 million a second, so routes were moving.
+We take that for the slow machine's forwarders lowering their routes, and the routers hashing whole sites anew. It was not traced.
+
+Not run at the whole size: two more seeds, the four variants, and 300 forwarders on any later commit than run 26's.

@@ -132,3 +132,80 @@ Disk again took none: under 1 KB a second under load.
 2. **There is now a tail.** The slowest machine's forwarders used 0.68 of a core in the calm and were full in the loss. The others used 0.40 to 0.50, and at most 0.85 on average. Nothing moves work off a forwarder that is slow but not starved.
 3. **About 49,000 refusals are not for want of CPU.** They are `timeout` and `dead_host`, and the fast machines made nearly all of the `timeout` ones.
 4. **The loss still makes much work.** Its first second has 8.5 million local lookups, 4.9 million questions to witnesses, and 15 million probes by forwarders and agents together.
+
+## The third table: one machine again
+
+Commit 27e18c35, seed 3101. The code is nearly the second table's, and the machine the first's. It also ran compilers, and its host took up to half of its CPU, so the clock was 47 times slower.
+
+**The run was valid, and did not hold.** No answer was wrong, no reset late, and nobody refused in a calm. But 424 were late, 163 of them only with a FIN. In the loss 70,606 were refused.
+
+| | Measured | Second table | Limit, counted as above |
+|---|--:|--:|--:|
+| Forwarders in a calm, cores | 140 | 138 | 15 |
+| Agents in a calm | 75 | 70 | 12 |
+| Forwarders in the two seconds after the loss | 200 | 197 | 16 |
+| The lab in a calm | 116 | 125 | 12 |
+| Real seconds: the timed part; in all | 665; 1,414 | | 17; 40 |
+| Memory, GB: forwarders; agents; lab | 40; 11; 30 | 39; 10; 32 | |
+
+| Phase, s | Half | 90% | Last | Why the last were last |
+|---|--:|--:|--:|---|
+| Start: forwarders | 3.9 | 5.2 | 5.2 | Waiting for etcd. |
+| Start: agents | 9.2 | 10.8 | 11.3 | The same. |
+| Opening | 7.9 | 13.9 | 15.5 | The offered rate. |
+| Finding the site suspect | 0.25 | 0.27 | 0.35 | Distance: all of the last 25 were in the site farthest from it. |
+| Finding it dead | 1.32 | 1.39 | 1.42 | Waiting for the others' word, in the farthest site. |
+| Moving: worst added delay | 0.08 | 0.60 | 1.87 | TCP's timers. The four that were listed were lobby connections that lost one try to the router. |
+| Resetting | 1.37 | 1.43 | 2.00 | Not traced. 999 in 1,000 were done by 1.46 s. |
+| Refusals | 0.84 | 1.38 | 1.80 | Their deadline of 850 ms: [most had a host in the lost site](newcomers-in-the-storm.md#those-whose-host-is-lost). |
+
+| Single requests, ms | Typical | Slowest 1% | Worst |
+|---|--:|--:|--:|
+| Connecting | 293 | 436 | 1,782 |
+| A moved packet's delay in the fabric | 31 | 75 | 4,772 |
+| A bystander's worst added delay | 11 | 38 | 561 |
+| A reset | 1,368 | 1,450 | 1,996 |
+
+| Percent of a core | Forwarders: computing | Sending | Waiting | The busiest | Agents: computing | Sending | Waiting | The busiest |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Start | 4 | 3 | 94 | 16 | 1 | 1 | 98 | 3 |
+| Opening | 32 | 15 | 54 | 50 | 14 | 10 | 76 | 25 |
+| Calm | 32 | 15 | 53 | 52 | 19 | 12 | 69 | 33 |
+| First second of the loss | 61 | 20 | 18 | 88 | 32 | 12 | 56 | 47 |
+| Second second | 57 | 22 | 21 | 95 | 29 | 12 | 59 | 45 |
+| The four after | 46 | 16 | 38 | 69 | 23 | 13 | 64 | 38 |
+
+**With no slower machine, no forwarder was full for a whole second,** and there were half as many late and refused. The storm's profile is flat: no function adds over 4% of a calm second, and the largest are the
+copying, decoding and sealing of relayed bytes. The agents' guards of young clients were 15% of an agent in the first second.
+
+## The fourth table: 1,200 forwarders, void
+
+This is [run 28](kestrel-whole.md#kestrels-own-fleet), on twenty machines. **It was void, since one machine lost half of its CPU.** So its worst cases say nothing of the product, and its means only a little.
+
+| | Measured | Third table | Limit, counted as above |
+|---|--:|--:|--:|
+| Forwarders in a calm, cores | 350 | 140 | 37 |
+| Agents in a calm | 84 | 75 | 12 |
+| Forwarders in the two seconds after the loss | 590 | 200 | 35 |
+| The lab in a calm, without the trunk | 180 | 116 | 12 |
+| Real seconds, on 160 cores: the timed part; in all | 196; 896 | | |
+| Memory, GB: forwarders; agents; lab | 85; 12; 35 | 40; 11; 30 | |
+
+| Phase, s | Half | 90% | Last |
+|---|--:|--:|--:|
+| Start: forwarders | 6.0 | 7.1 | 7.8 |
+| Start: agents | 12.7 | 13.4 | 14.1 |
+| Opening | 8.0 | 14.0 | 17.0 |
+| Finding the site suspect | 0.27 | 0.33 | 0.47 |
+| Finding it dead | 1.33 | 1.40 | 1.70 |
+| Moving: worst added delay | 0.10 | 0.75 | 22.6 |
+| Resetting | 1.34 | 1.42 | 14.0 |
+
+| Percent of a core | Forwarders: computing | Sending | Waiting | The busiest | Agents: computing | Sending | Waiting | The busiest |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Calm | 16 | 13 | 71 | 43 | 21 | 14 | 65 | 42 |
+| First second of the loss | 34 | 28 | 38 | 77 | 38 | 15 | 47 | 63 |
+| Second second | 31 | 24 | 45 | 73 | 31 | 14 | 55 | 56 |
+| The four after | 41 | 27 | 32 | 92 | 31 | 14 | 55 | 56 |
+
+**Four times the forwarders take two and a half times the CPU,** and three times as much in the loss. So each has only 0.2 of a core more to spare then. The median handshake took 287 ms, and the median reset 1,343.
