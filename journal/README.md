@@ -85,6 +85,7 @@ Entries from before 0.5.0 use these names:
 - [Three conclusions that rested on an absence](absence-is-no-evidence.md) (0.5.0)
 - [A storm that does not feed itself](bounded-storm.md) (0.5.0)
 - [A cheaper storm](cheaper-storm.md) (0.6.0)
+- [Newcomers in the storm](newcomers-in-the-storm.md) (0.6.0)
 - [Votes that no longer turn players away](dead-hosts-tuples.md) (0.3.0)
 - [Leaving a dead host's votes with an agent](deposits.md) (0.3.0)
 - [Ending a connection only on a proof](ending-on-proof.md) (0.3.0)
