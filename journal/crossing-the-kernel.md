@@ -22,7 +22,7 @@ Six forwarders and six agents carried 600,000 connections of the mix in a calm, 
 | Without jumbo runs | 9.03, 8.19, 7.95 | 6.29, 5.92, 5.72 |
 | With OpenSSL's MAC | 9.14, 7.83, 7.28 | 5.94, 5.22, 4.92 |
 
-Jumbo runs save a forwarder 2 to 5%, and an agent 7 to 11%. The delays are the same. **The MAC's gain does not show here.** We expected 3%, and the runs differ by more than that, either way.
+Jumbo runs save a forwarder 2 to 5%, and an agent 7 to 11%. The delays are the same. **The MAC's gain does not show here.** We expected 3%, and the runs differ by more than that, either way. [Profiles later showed it](cost-at-a-tenth.md#what-was-changed).
 
 ## An idle node's memory
 

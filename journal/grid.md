@@ -72,6 +72,8 @@ So only those outside a forwarder's row and column now count, since the others s
 | Handshake, ms: median; p99 | 219; 864 | 225; 762 |
 | Late; refused | 361; 37,830 | 283; 37,509 |
 
+Delay counts for more than cores, so the grid is [now used only by a forwarder that is short of CPU](cost-at-a-tenth.md#what-was-changed).
+
 We did not compare the grid with a rest that adds as much delay, which would also slow every other packet. No site of over 50 has run with the grid in use.
 
 The grid stays off at the load of 1,200 forwarders at a tenth. On a quiet machine, `one-of-1200.toml` then took 0.079 of a core for each forwarder, which would be 95 cores for 1,200. With thin traffic it took 0.039,

@@ -1,0 +1,93 @@
+# The merged code's cost, a late flush, and 1,200 forwarders
+
+## The problem
+
+Each saving of 0.6.0 had been timed apart, and the merged code never. Nobody had run 1,200 forwarders since [the grid](grid.md).
+Unless marked, the figures are from real time, on otherwise idle EPYC virtual machines of 32 cores.
+
+## At a tenth, before this entry's changes
+
+Twelve forwarders and twelve agents carried 3 million connections through a site's loss, with `batch_ms = 3`, in turn with 0.5.1. In the first run of
+27e18c35 the host kept the cores waiting for 264 s. It refused 484,000 in the calm, and had 92 unanswered and one hung. No run had a wrong answer.
+
+| | 0.5.1 | 27e18c35: starved; the other two |
+|---|---|---|
+| CPU for a connection-second, µs | 3.99, 3.67, 3.75 | 3.55; 2.91, 2.94 |
+| Refused | 31,680, 16,139, 19,872 | 521,331; 6,443, 6,319 |
+| `fabric_delay_ms.p999` | 63, 71, 60 | 258; **236, 230** |
+| Bytes for a connection | 1,450, 1,481, 1,455 | 1,477; 1,262, 1,267 |
+
+## Where the time goes
+
+One calm profile of 27e18c35 at half of that load, in slow motion, sorted by the functions' names. The tables of tombstones were still growing.
+
+| Share, % | Forwarder | Agent |
+|---|--:|--:|
+| The kernel: sockets, copies and sleeping | 25 | 33 |
+| The loops that prefetch votes, routes and holds | 14 | 18 |
+| Votes, tombstones and audits; the ledger | 19; 6 | |
+| Packets' own code, and copies | 9 | 21 |
+| Openings and expiry | 10 | 5 |
+| Codec and transport; the MAC | 6; 2 | 8; 3 |
+| Other | 9 | 12 |
+
+In the prefetching loops over half of the samples fall on the prefetch instructions themselves, so they most likely wait for page tables.
+
+These are counted from the code, for a large fabric with six copies and a host in another site. A hop is one node's wait for its next pass.
+
+| | Messages | Hops between siblings | To or from the host | Between sites' forwarders |
+|---|---|--:|--:|--:|
+| A packet on a known route | `Data`, about 7 bytes more | 0 | 1 | 0 |
+| An opening | `Open`, `Proposed`, `Chosen`, `Offer`, `Admit`, `Admitted`, `Confirmed`, six `Propose`, six `Routed`, and a share of nine grants | 6 | 4 | 11, and the grants |
+| A close | Six `Finished` | 1 | 1 | 5 |
+| A moved packet | `Moved` twice, `Query`, `Mine`, `Data`, `Verified` | 3 | 3 | 2 |
+
+[The tombstones' entry](tombstones.md#what-one-life-took) has their bytes. **The ingress already keeps the route,** so no open connection's packet goes to a home. What crosses a
+site is the opening, and an ingress that ran the round itself would need the same sibling as its relay.
+
+## What was changed
+
+| Change | Its own gain |
+|---|---|
+| **A node sends what is due before it rests.** With `batch_us` it sent only if seven eighths of that time had passed since it last did. So a pass that was 0.4 ms shorter than the last kept all of its messages for one more rest. | A moved packet's median delay was 14.7, 13.9 and 14.5 ms, against 16.1, 15.2 and 16.0 with that one call taken out. Bystanders and handshakes showed no sure gain. Three pairs ran side by side at a fiftieth, in slow motion, unoptimised and on crowded cores. |
+| **The grid is used only while passes outlast their rests by half,** and for a second more. | A calm fleet gives back [the grid's 4 to 6 ms and its 15% of the CPU](grid.md#what-it-gains). Those figures are the grid's own, and the new rule was not timed apart. |
+| The parser copies a blank packet again. Since folders are compiled as one unit, GCC had seen through the old trick, and cleared it with `rep stos`. | That instruction had 0.4% of a forwarder's samples, and 1.1% of an agent's. |
+| Frames are copied by `memmove`. `std::ranges::copy` had become a loop of 16 bytes. | The loop had 2.7% of an agent's samples, of which the copy still takes a part. |
+| The search for a second copy no longer hashes each packet again. | It had 1.7 to 3.7% of a forwarder's samples after any slow handshake. |
+
+The last three are below what a pair of drills can tell.
+
+**intel-ipsec-mb stays.** Drills could not show its gain, but profiles do. With one program linked both ways and run side by side in slow motion, it had 1.6% of a forwarder's
+samples and 1.2% of an agent's, where OpenSSL had 4.5 and 4.4%. Three points are as much as any other saving that is left, and the library is optional. That was with jumbo datagrams and AVX-512.
+
+## A wrong guess
+
+We blamed the tail of 230 ms on tombstones: a moved packet whose vote is one takes a wide lookup. Letting it follow the tombstone changed neither a twin's delays nor its count of lookups, and was taken out.
+The cause was [the shut window](one-shut-window.md), whose gate kept a moved segment back. A twin with that shortcut off had a worst delay of 11 ms in place of 155, and 23 late connections in place of one.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Send a moved packet to its host with the question, which saves two hops | A stale vote would bring a packet to a wrong host, which [the fabric promises not to do](moved-packets.md). |
+| Send an `Admit` straight from the collector, which saves one | By count 5 to 10% more CPU, for 2 ms. That is the grid's price, the other way round. |
+| Knocks with `batch_us` | That setting promises the least time between wake-ups. |
+| A vote's tags and entry on one page | Five walks of the page tables for a connection at each home, in place of nine. By the profile 3% of the product, for a new table with chains of overflow. |
+| The hold's record number in the route, so that a packet needs no index | The reply would then miss the index instead. With a cache for replies, under 3%. |
+| [A slot of one line](gate-lines.md), and a small sealed hold | 5% and 100 bytes, for a new format of the table, while the kernel's part of a hold was being rebuilt. |
+
+All of these together would leave about 2.5 µs. The target of 1.9 needs fewer copies of a vote, or players' packets that do not pass through user space.
+
+By count, a connection's 1,265 bytes are 260 of votes, 115 of tombstones, 290 of ledgers, 80 of routes and 225 of holds. The rest is the nodes' fixed memory and spare room.
+**The ledger repeats every vote,** so 1,000 bytes need the table itself to lie in the ledger's file.
+
+## 1,200 forwarders
+
+**All of these are from slow motion,** with `--slow auto`, and one run each. `scenarios/large/kestrel.toml` ran for 6 s, and lost a site after 3 s.
+
+FLEET
+
+In the thin run the kernel had 56% of a forwarder, and 32 of those points were falling asleep and waking others. At a tenth it had 59%. No function of ours had over 1.5%.
+Slow motion adds sleeps of its own, and 1,440 processes on 32 cores find every cache cold, so real machines would take less.
+
+The targets of 50 and 25 cores allow a forwarder about 100 and 60 µs for each pass, where the floor is 75. So the run showed nothing to mend: [such a fleet pays for being awake](grid.md#what-the-datagrams-are-for).
