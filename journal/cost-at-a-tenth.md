@@ -60,6 +60,23 @@ The last three are below what a pair of drills can tell.
 **intel-ipsec-mb stays.** Drills could not show its gain, but profiles do. With one program linked both ways and run side by side in slow motion, it had 1.6% of a forwarder's
 samples and 1.2% of an agent's, where OpenSSL had 4.5 and 4.4%. Three points are as much as any other saving that is left, and the library is optional. That was with jumbo datagrams and AVX-512.
 
+## At a tenth, afterwards
+
+As above, for bf1b10fc, which has much other work too. No run had a wrong answer or a refusal in a calm. The host kept the first pair's cores waiting for 18 and 28 s.
+
+| | 0.5.1 | bf1b10fc | Target | Roofline |
+|---|---|---|--:|--:|
+| CPU for a connection-second, µs | 3.81, 3.81, 3.53 | 3.39, 2.98, 2.92 | 1.9 | 0.5 |
+| Refused | 20,320, 75,043, 13,401 | 12,573, 6,994, 6,532 | 10,000 | |
+| `fabric_delay_ms`: median | 20.4, 25.7, 18.6 | 20.1, 18.7, 18.4 | | |
+| Its p999 | 62, 187, 42 | **153, 123, 135** | 20 | |
+| The forwarders' worst second, over a calm one | 1.54, 1.50, 1.63 | 1.57, 1.75, 1.79 | 1.3 | 1.1 |
+| Bytes for a connection | 1,456, 1,462, 1,453 | 1,274, 1,265, 1,263 | 1,000 | |
+| Late connections | 24, 80, 43 | 11, 8, 18 | | |
+
+**Every target is missed,** that for refusals only in the first run. The calm has become cheaper and the worst second hardly, so their ratio has risen. This entry's savings of CPU do not show in the total.
+The p999 is worse than 0.5.1's, while the p99 is 38 to 59 ms. The segments that a gate keeps back are the likely cause, as below, but that was not traced on this build.
+
 ## A wrong guess
 
 We blamed the tail of 230 ms on tombstones: a moved packet whose vote is one takes a wide lookup. Letting it follow the tombstone changed neither a twin's delays nor its count of lookups, and was taken out.
@@ -85,7 +102,15 @@ By count, a connection's 1,265 bytes are 260 of votes, 115 of tombstones, 290 of
 
 **All of these are from slow motion,** with `--slow auto`, and one run each. `scenarios/large/kestrel.toml` ran for 6 s, and lost a site after 3 s.
 
-FLEET
+| Cores | 0.5.1 | 0.6.0 | Target |
+|---|--:|--:|--:|
+| A tenth of the load: forwarders in a calm | 147 | 156 | 50 |
+| In the first second of the loss; in the next | 390; 180 | 320; 225 | 100 |
+| Thin traffic (0.3%): forwarders and agents in a calm | 71 | 78 | 25 |
+| Late connections: at a tenth; thin | 726; 26 | 86; 1 | |
+
+No run had a wrong answer, a late reset or a refusal in a calm. The 0.6.0 was 57bd126c with this entry's changes, and its lab drove both. The two ran on different machines,
+and 0.6.0's ran under `perf`. So the 6 to 9% that it takes more in a calm may be noise, **but it shows no gain.**
 
 In the thin run the kernel had 56% of a forwarder, and 32 of those points were falling asleep and waking others. At a tenth it had 59%. No function of ours had over 1.5%.
 Slow motion adds sleeps of its own, and 1,440 processes on 32 cores find every cache cold, so real machines would take less.
