@@ -271,6 +271,7 @@ Entries from before 0.5.0 use these names:
 - [What limits the connections a core](capacity.md) (0.1.0)
 - [What an agent costs](agent-cost.md) (0.5.0)
 - [One cache line for a packet at the gate](gate-lines.md) (0.6.0)
+- [The merged code's cost, a late flush, and 1,200 forwarders](cost-at-a-tenth.md) (0.6.0)
 - [A closed connection's votes end as tombstones](tombstones.md) (0.6.0)
 - [The baseline](baseline.md) (0.1.0)
 - [Comparing with `baseline` and with Katran](comparing.md) (0.2.0)
