@@ -2,6 +2,8 @@
 
 **Problem.** `src/fabric` had 36,145 lines, and a review thought that 2,400 could go with no promise weaker. All figures here are from virtual time.
 
+**Result.** The aim of 34,779 lines was missed. About 160 lines went, narrower interfaces added about 100, and with new features the core has about 37,600.
+
 ## Deleted
 
 **Pushed routes (82 lines) and route waiters (58).** The review had credited the push with a gain that the fetch gives just as well.

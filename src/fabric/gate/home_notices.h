@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "fabric/gate/host_view.h"
+#include "fabric/node.h"
 #include "fabric/recovery/kept_votes.h"
 #include "table/pacing.h"
 

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "fabric/cluster/far_sites.h"
+#include "fabric/node.h"
 #include "fabric/tables/hold.h"
 
 namespace ff {
