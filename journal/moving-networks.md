@@ -36,7 +36,7 @@ A SYN whose runner is outside the first panel still takes them in turn, since it
 
 ## Messages
 
-A proposal, a read and a witness's question name their shard, as its difference from the bucket. That is one byte with no map. An admit has its round's step, which is another. A turn of the inbox is counted in bytes, so the longer proposals left 1,494 openings in a test of overload that wants over 1,500. The turn grew from 16 to 17 kB. An admit needs no second epoch: the runner gives the
+A proposal, a read and a witness's question name their shard, as its difference from the bucket. That is one byte with no map. An admit has its round's step, which is another. A turn of the inbox is counted in bytes, so the longer proposals left 1,494 openings in a test of overload that wants over 1,500. The inbox now reads 4.5 kB at once, not 4, which gives 1,839. A longer shortest turn gave nothing at 17 or 18 kB, and at 20 kB left UDP flows of a larger burst unanswered. The test is noisy, and the gain is within its noise: bursts within 2% of its own gave 1,421 to 1,575 before, and give 1,414 to 1,839. It was not tried on real processes. An admit needs no second epoch: the runner gives the
 latest revision up to which both of its epochs were current.
 
 ## The map's way to the nodes

@@ -73,4 +73,7 @@ struct AdvanceMove {
   Revision based_on = Revision::kNone;
 };
 
+// A tuple's shard as a message names it: the bits in which it differs from its bucket, which are mostly none.
+enum class Shift : uint16_t {};
+
 }  // namespace ff

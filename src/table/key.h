@@ -89,9 +89,6 @@ constexpr ShardId bucket_of(uint64_t hash, size_t buckets) {
   return static_cast<ShardId>(hash >> 32 & (buckets - 1));
 }
 
-// A tuple's shard as a message names it: the bits in which it differs from its bucket, which are mostly none.
-enum class Shift : uint16_t {};
-
 ShardId shard_by(const NetworkMap& map, const Flow& flow, ShardId bucket);
 
 class Hasher {

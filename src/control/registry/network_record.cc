@@ -100,6 +100,19 @@ etcd::Txn write_parts(Store& store, const StoredMap& stored, size_t forwarders) 
   return all_there;
 }
 
+etcd::Txn while_unused(const KeySpace& keys, etcd::Txn txn) {
+  for (const std::string& prefix : {keys.forwarders(), keys.fences(), keys.hosts()})
+    txn.if_unwritten_since(prefix, EtcdRevision::kNone);
+  return txn;
+}
+
+void require_room(const MapRecord& record, bool has_the_map) {
+  if (!has_the_map && record.stage() >= MapStage::kJoint)
+    throw Refused("refused: the fabric is moving to another map; run this again when that has ended");
+  if (record.step > MapStep{UINT16_MAX - 2 * kStepsOfAMove})
+    throw Refused("refused: the fabric has had too many maps");
+}
+
 }  // namespace
 
 std::string encode(const MapRecord& record, Stamp stamp) {
@@ -204,24 +217,16 @@ MapOutcome apply_map(const Config& config, const StoredMap& stored, Duration pat
   const KeySpace& keys = store.keys();
   store.client().check_cluster();
   if (log_entry) store.client().log_next_write(*log_entry);
-  const auto while_unused = [&](etcd::Txn txn) {
-    for (const std::string& prefix : {keys.forwarders(), keys.fences(), keys.hosts()})
-      txn.if_unwritten_since(prefix, EtcdRevision::kNone);
-    return txn;
-  };
   for (bool is_first_try = true;; is_first_try = false) {
     const etcd::Outcome read =
-        store.read_vetted(while_unused({}).read(keys.map_record()).read_names_under(keys.forwarders()));
+        store.read_vetted(while_unused(keys, {}).read(keys.map_record()).read_names_under(keys.forwarders()));
     const etcd::Entry fabric_entry = read.find(keys.fabric());
     FabricRecord fabric = fabric_entry.exists() ? decode_fabric(fabric_entry) : fabric_of(config);
     check_fits(config, fabric);
     require_upgraded(fabric);
     MapRecord record = decode_map_record(read.find(keys.map_record()));
     const bool has_it = (record.next ? record.next : record.map) == stored.name;
-    if (!has_it && record.stage() >= MapStage::kJoint)
-      throw Refused("refused: the fabric is moving to another map; run this again when that has ended");
-    if (record.step > MapStep{UINT16_MAX - 2 * kStepsOfAMove})
-      throw Refused("refused: the fabric has had too many maps");
+    require_room(record, has_it);
     if (!has_it && is_first_try) erase_unused_maps(store);
     etcd::Txn rest = write_parts(store, stored, read.entries.size());
     if (has_it) return MapOutcome::kHadIt;
@@ -229,7 +234,7 @@ MapOutcome apply_map(const Config& config, const StoredMap& stored, Duration pat
     const bool founds = read.applied;
     if (founds) {
       record = {MapStep{kStepsOfAMove}, {}, stored.name};
-      rest = while_unused(rest);
+      rest = while_unused(keys, rest);
     } else {
       if (record.stage() == MapStage::kSettled) record.step = record.step + 1;
       record.next = stored.name;

@@ -113,7 +113,7 @@ void NodeMaps::keep_for(NodeId host, const MapRecord& record) {
 std::optional<ShardMapping> NodeMaps::recall(const Config& config, const MapRecord& record) {
   const auto map = read_slot(config, slot_of_map(record), record.map);
   const auto next = read_slot(config, 1 - slot_of_map(record), record.next);
-  const ShardMapping mapping = mapping_in_memory(record);
+  ShardMapping mapping = mapping_in_memory(record);
   if ((record.map && !mapping.map) || (mapping.is_joint() && !mapping.next)) return std::nullopt;
   return mapping;
 }

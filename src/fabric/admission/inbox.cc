@@ -4,10 +4,10 @@ namespace ff {
 namespace {
 
 // A turn takes about 0.2 ms, and more as the letters age, so that a flood of packets cannot starve them.
-constexpr size_t kShortestTurnBytes = 17 << 10;
+constexpr size_t kShortestTurnBytes = 16 << 10;
 constexpr size_t kLongestTurnBytes = 128 << 10;
 constexpr size_t kTurnBytesPerMsWaited = 256;
-constexpr size_t kBytesAtOnce = 4 << 10;
+constexpr size_t kBytesAtOnce = 4608;
 
 constexpr size_t kMaxQueuedBytes = 32 << 20;
 constexpr size_t kLetterOverheadBytes = 64;

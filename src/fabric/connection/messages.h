@@ -2,7 +2,6 @@
 // ended. With `spread`, a home passes a message on to the other sites.
 #pragma once
 
-#include "table/key.h"
 #include "wire/fields.h"
 
 namespace ff {

@@ -1,7 +1,6 @@
 // An ingress may get a packet of a connection that it has never seen. These messages find its host.
 #pragma once
 
-#include "table/key.h"
 #include "wire/fields.h"
 
 namespace ff::msg {

@@ -1,7 +1,6 @@
 // A client whose host is dead, or cannot answer it, must be told.
 #pragma once
 
-#include "table/key.h"
 #include "wire/fields.h"
 
 namespace ff::msg {
