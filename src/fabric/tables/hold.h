@@ -212,9 +212,13 @@ struct Hold {
     if (attempt == Attempt::kAnswered) return {true, attempt_isn, attempt_server_isn};
     return state != State::kNone ? Isns{true, isn, attempt_server_isn} : Isns{};
   }
-  // An old number, which the server answers with an ACK.
+  // An old number, which the server answers with an ACK. One near the SYN's would pass for the answer to a
+  // SYN cookie, and a server that has closed the connection would open it again.
   Segment question_for_server() const {
-    return {.seq = client_acked - 1, .ack = server_acked, .flags = tcp::kAck};
+    constexpr uint32_t kCookiesReach = 8;
+    const bool fits_cookie = server_acked == attempt_server_isn + 1 && client_acked - isn <= kCookiesReach;
+    return {
+        .seq = fits_cookie ? isn - kCookiesReach : client_acked - 1, .ack = server_acked, .flags = tcp::kAck};
   }
   bool have_both_closed() const {
     return client_fin && server_fin && client_acked == client_next && server_acked == server_next;

@@ -12,10 +12,14 @@ bool Brake::is_unanswered(const Hold& hold, const Packet& reply) {
   return (wait.began_earlier && way_is_cut) || now - wait.since >= kBrakeAfterUnanswered;
 }
 
+// With a quorum in sight, a verdict is most likely on its way, and the kernel's packets would bury it.
 void Brake::tick() {
+  stops_kernel_ = false;
   for (SiteId site = 0; site < node_.settings.sites; ++site) {
     cut_off_.set(site, node_.peers.site_health(site) == Health::kSuspect &&
                            node_.peers.site_trouble(site) >= kTroubleAtVerdict);
+    const bool is_overdue = node_.peers.site_trouble(site) >= kDeadAfter && !node_.clocks.behind();
+    stops_kernel_ |= cut_off_.has(site) && (is_overdue || !node_.peers.has_quorum());
   }
   if (cut_off_.empty() && !waits_.empty()) waits_ = {};
 }

@@ -22,6 +22,8 @@ class Brake {
     return !cut_off_.empty() && is_unanswered(hold, reply);
   }
   bool is_on() const { return !cut_off_.empty(); }
+  // The kernel must then pass no reply.
+  bool stops_kernel() const { return stops_kernel_; }
   void tick();
   void serialize(Archive& archive) { archive(cut_off_, waits_); }
 
@@ -36,6 +38,7 @@ class Brake {
 
   const Knowledge& node_;
   SiteSet cut_off_;
+  bool stops_kernel_ = false;
   absl::flat_hash_map<HoldId, Wait> waits_;
 };
 
