@@ -27,7 +27,7 @@ The router keeps its connections only because there is one host. DNAT loses more
 
 With matches the fabric is level with a router. Every packet stayed in the kernels, the agent took 0.04 cores and a forwarder 0.05. In the loss the p99 was 85 ms.
 
-**The worst gap is the agent's cost for a TCP connection, and it is not fixed.** One agent cannot carry a host's share of the mix. "Before" is commit 6ed565cc, and each figure is from one run.
+**The worst gap was the agent's cost for a TCP connection,** which was [cut later](handshakes-in-the-kernel.md). One agent could not carry a host's share of the mix. "Before" is commit 6ed565cc, and each figure is from one run.
 
 | The mix | Before | After |
 |---|--:|--:|
@@ -61,7 +61,19 @@ The run does show what a network that drops tunnels costs: an agent that must ta
 | Notes for only 131,072 flows | The agent adds a map of four times the room when its table reaches three quarters, twice at most. The older maps stay, so nothing is copied. The largest program verifies in 23,050 instructions, from 20,256. Linux 6.1 was not tried. | `AFlowsNoteIsFoundAndErasedWhileTheNotesGrow` |
 | Replies to an exit had one 5-tuple | They have four. Sixteen would need as many empty tunnels at each beat, which the exit's process reads. A path that loses only long packets goes unnoticed on the three new ports. | `test_replies_leave_from_several_ports…` |
 | Datagrams over 1,308 bytes left the kernel | Tunnels have their own limit, which leaves 1,400. | `test_datagrams_stay_in_the_kernel…` |
-| A restart listed all tracked NAT flows | Failed. Listing them only for a table of format 1 lost a masqueraded flow whose only datagram had waited for ARP, so it was taken back. | `test_a_masqueraded_flow_with_no_target_outlives_a_restart` |
+| A restart listed all tracked NAT flows | Listing them only for a table of format 1 lost a masqueraded flow whose only datagram had waited for ARP, so it was taken back. Linux now filters the list by anycast address. Beside 200,000 other flows, three restarts took 0.35 to 0.39 s of CPU, from 0.67 to 1.19. IPv6 is not filtered. | `test_a_masqueraded_flow_with_no_target_outlives_a_restart` |
 | A new listener made the agent list the port's sockets | It asks only for the unconnected ones. Linux still walks them all, in the packet thread. | With 19,000 sockets and 20 joins a second, 0.19 cores. 0.5.1 took 0.77 on another machine, and 0.19 with no new listeners. |
 | tcx makes a device slow to delete | Kept, and stated in the manual. Ten devices took 0.6 s in 0.5.1. A tc filter would take the place of the qdisc that a container's bandwidth limit needs. | |
 | Each `block add` reads the whole list | `--file` reads it once for 60 blocks. | `test_a_file_of_blocks_is_added_whole_or_not_at_all` |
+
+## The known issues beside them
+
+| Issue | Where it stands |
+|---|---|
+| A lost site's UDP flows are ended after almost 2 s | That is by design: such a site may be only cut off, so the error of a silent flow leaves at 1.75 s less the longest trip. On real sockets, 39 busy flows had theirs 1.62 to 1.64 s after the lab was told to cut the power, and 33 silent ones after 1.84 to 1.89 s. The command itself took 0.22 s. The 1,993 ms were of [a drill in slow motion](kestrel-whole.md), with a storm's queues on top. |
+| `resting-second-redirect` | [Gone](two-redirects-from-one-port.md). |
+| `resets-in-an-agents-absence` | Narrowed to the connections that the kernel does not have. |
+| `agents-own-start` | Narrowed: closes, and handshakes that have been answered, go on. A start takes 0.33 s of CPU, and the two large programs take 0.13 to 0.16 s each to verify. No start can be quick enough after 950 ms; only maps that outlive the agent would cure it, and those are not built. |
+| `large-agent-restart` | No new attempt. [Indexing](bugs/large-table-restarts.md) cannot be skipped unless the index is kept too, and a host's share is 125,000 holds. |
+| `udp-bursts` | No new attempt after [those that failed](bugs/udp-bursts.md). |
+| `new-devices-lose-packets` | No new attempt. The only hook without a qdisc is tcx, which [costs 37 ms](first-at-every-hook.md) at each removal. |

@@ -20,7 +20,7 @@ A firewall that drops untracked packets costs such a flow one datagram. The agen
 **What is left.**
 
 - NAT gives no second port to a flow that no rule matches. A client that asks a wildcard socket both at its own port and through a redirect is one client to that socket, and replies are matched by their order.
-- A reply to a resting second flow can still go to the first, if 131,072 other flows push its note out within the two minutes that NAT remembers it. That takes a server whose own port is the second one, or a wildcard one behind a rule that changes only the port. It is a known issue.
+- A reply to a resting second flow could go to the first, if 131,072 other flows push its note out within the two minutes that NAT remembers it. That takes a server whose own port is the second one, or a wildcard one behind a rule that changes only the port. Such flows are few, so the agent now also keeps them in a map that pushes nothing out. It has room for 65,536.
 - If `flow-ports` is lost between two agents, the two flows become one to their server, as at every restart of 0.5.1. That is a known issue too. To end both instead would reset such players at the upgrade, whose server may well cope. A failed write is mended within half a second of its cause's end, and holds up a handover, as one of `servers` does.
 
 **Tests.** `tests/kernel/test_redirected_twins.py`. The first 30 cases all fail on 0.5.1. The two for a dropped note failed on the first form of this fix.
