@@ -72,16 +72,14 @@ def prepare(lab: Any, way: str) -> str:
 
 
 def delay_handshakes(lab: Any, delay_ms: int) -> None:
-    """A virtual link is so quick that an ACK overtakes the fabric's own word of the admission. It also runs the
-    player's stack in the thread of whoever has sent the SYN-ACK."""
+    """A virtual link is so quick that an ACK overtakes the fabric's own word of the admission. It also
+    runs the player's stack in the thread of whoever has sent the SYN-ACK."""
     line = lab.start("router", LOAD, "delay", "--delay-ms", delay_ms)
     lab.contained.append(line)
     line.stdout.readline()
     syn_acks = "u32 match ip dst 100.64.0.0/10 match ip protocol 6 0xff match u8 0x12 0x12 at 33"
-    lab.run("router", *"tc qdisc add dev sites ingress".split())
-    lab.run(
-        "router", *f"tc filter add dev sites ingress {syn_acks} action mirred egress redirect dev far".split()
-    )
+    diverting = f"tc filter add dev sites ingress {syn_acks} action mirred egress redirect dev far"
+    lab.run("router", "sh", "-ec", f"tc qdisc add dev sites ingress; {diverting}")
 
 
 def start_server(lab: Any, way: str, words: list[object]) -> Any:

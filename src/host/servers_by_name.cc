@@ -1,5 +1,6 @@
 // The part of HostServers that follows the targets which backends and claims name.
 #include "host/host_servers.h"
+#include "host/older_targets.h"
 
 namespace ff {
 

@@ -7,6 +7,8 @@
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "io/netlink_question.h"
 
 namespace ff {

@@ -11,6 +11,7 @@ from socket import AF_INET, AF_INET6, IPPROTO_TCP, SO_LINGER, SO_REUSEADDR, SOL_
 import pytest
 from harness import Lab, bypass_relay, processes_that_mention, readable, wait_until
 from one_host import HOST, assert_both_hear, assert_served, fault, one_host_lab
+from running_clock import rest
 
 PORT = 7530
 
@@ -121,6 +122,23 @@ def test_a_servers_reset_and_a_close_need_no_agent(lab: Lab, listener: socket) -
             return have_passed
 
     wait_until(pass_meanwhile, "the kernel passes both")
+
+
+def test_a_new_agents_question_passes_for_no_syn_cookie(lab: Lab, listener: socket) -> None:
+    """The table has the request's one byte, and none of the server's. The close passes unseen."""
+    lab.run(HOST, "sysctl", "net.ipv4.tcp_syncookies=2")
+    with lab.connect(AF_INET, port=PORT) as client, listener.accept()[0] as server:
+        client.send(b"?")
+        server.settimeout(10)
+        assert server.recv(1) == b"?"
+        rest(1.2)  # For the agent's sweep.
+        with lab.agent_away(1, 0, for_ms=300):
+            client.close()
+            assert server.recv(1) == b""
+            server.close()
+    lab.wait_for_agent(1, 0)
+    assert not readable([listener], 1)
+    lab.run(HOST, "sysctl", "net.ipv4.tcp_syncookies=1")
 
 
 def test_a_closed_connection_is_not_probed_when_its_host_dies(lab: Lab, listener: socket) -> None:

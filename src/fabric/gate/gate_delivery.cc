@@ -228,7 +228,6 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
     return node_.counters.add(Counter::kDropNoRoute);  // The tuple may have another server by now.
   }
   if (packet.has(tcp::kSyn)) mend_syn_ack(bytes, node_.transport.largest_packet(), hold != nullptr);
-  if (hold != nullptr && packet.has(tcp::kSyn)) tcp_.handshakes.on_syn_ack(*hold, packet);
   if (hold != nullptr) tcp_.shut_windows.on_server_packet(*hold, packet, bytes);
   node_.counters.add(Counter::kReplies);
   // Only players' packets go to an exit. A later fragment follows its first.
@@ -258,6 +257,7 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   const uint32_t acked = hold.client_acked;
   hold.on_server_packet(reply, to_seconds(node_.now()));
   if (hold.client_acked != acked) hold.count_acks(1, node_.now());
+  if (may_change_isns) tcp_.handshakes.on_syn_ack(hold, reply);
   if (may_change_isns && hold.isns() != before) homes_.announce(hold);
   if (was_open && !hold.open() && reply.has(tcp::kRst))
     node_.notifier.note_ended(hold.flow, Counter::kEndedServerReset);
