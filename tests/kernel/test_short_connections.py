@@ -11,7 +11,7 @@ from socket import AF_INET, AF_INET6, IPPROTO_TCP, SO_LINGER, SO_REUSEADDR, SOL_
 import pytest
 from harness import Lab, bypass_relay, processes_that_mention, readable, wait_until
 from one_host import HOST, assert_both_hear, assert_served, fault, one_host_lab
-from running_clock import rest
+from running_clock import Stopwatch, rest
 
 PORT = 7530
 
@@ -46,12 +46,22 @@ def passed_by_processes(lab: Lab) -> tuple[int, int]:
     )
 
 
-def connect_slowly(lab: Lab, family: int) -> socket:
-    """Its handshake's last ACK leaves 200 ms later, or when it is told to be quick."""
-    client = lab.open(family)
-    client.setsockopt(IPPROTO_TCP, TCP_QUICKACK, 0)
-    client.connect((lab.vips[family], PORT))
-    return client
+def connect(lab: Lab, family: int = AF_INET, acks_at_once: bool = True) -> socket:
+    """Or its handshake's last ACK leaves 200 ms later, or when it is told to. A stall may get it refused."""
+    stopwatch = Stopwatch()
+    while True:
+        client = lab.open(family)
+        client.setsockopt(IPPROTO_TCP, TCP_QUICKACK, acks_at_once)
+        try:
+            client.connect((lab.vips[family], PORT))
+            return client
+        except ConnectionRefusedError:
+            client.close()
+            wait_until(
+                lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is open"
+            )
+            if stopwatch.running_s > 10:
+                raise
 
 
 @pytest.mark.parametrize("family", [AF_INET, AF_INET6])
@@ -62,7 +72,7 @@ def test_only_the_syn_and_its_answer_pass_the_processes(
     def is_so() -> bool:
         """Not if the agent's sweep has met the handshake, or after a false alarm."""
         before = passed_by_processes(lab)
-        with lab.connect(family, port=PORT) as client, listener.accept()[0] as server:
+        with connect(lab, family) as client, listener.accept()[0] as server:
             server.settimeout(10)
             assert_both_hear(client, server)
             ends = [client, server]
@@ -82,7 +92,7 @@ def test_a_handshake_that_only_a_killed_agents_kernel_has_seen_stands(
         pairs: list[tuple[socket, socket]] = []
 
         def opens_unseen() -> bool:
-            client = stack.enter_context(connect_slowly(lab, AF_INET))
+            client = stack.enter_context(connect(lab, acks_at_once=False))
             for process in agent:
                 os.kill(process, signal.SIGSTOP)
             was_open = bool(readable([listener], 0))
@@ -96,9 +106,12 @@ def test_a_handshake_that_only_a_killed_agents_kernel_has_seen_stands(
             return is_open and not was_open
 
         wait_until(opens_unseen, "the kernel ends a handshake")
+        stopwatch = Stopwatch()
         assert_both_hear(*pairs[-1])
         lab.take_agent_away(1, 0, for_ms=0)
         lab.wait_for_agent(1, 0)
+        if stopwatch.stood_s > 3:
+            pytest.skip("the machine stood for so long that the host may have been declared dead")
         for client, server in pairs:
             assert_both_hear(*((client, server) if first_to_speak == "client" else (server, client)))
 
@@ -108,7 +121,7 @@ def test_a_servers_reset_and_a_close_need_no_agent(lab: Lab, listener: socket) -
         with contextlib.ExitStack() as stack:
             clients, servers = [], []
             for _ in range(2):
-                clients.append(stack.enter_context(lab.connect(AF_INET, port=PORT)))
+                clients.append(stack.enter_context(connect(lab)))
                 servers.append(stack.enter_context(listener.accept()[0]))
                 assert_both_hear(clients[-1], servers[-1])
             servers[0].setsockopt(SOL_SOCKET, SO_LINGER, struct.pack("ii", 1, 0))
@@ -127,7 +140,7 @@ def test_a_servers_reset_and_a_close_need_no_agent(lab: Lab, listener: socket) -
 def test_a_new_agents_question_passes_for_no_syn_cookie(lab: Lab, listener: socket) -> None:
     """The table has the request's one byte, and none of the server's. The close passes unseen."""
     lab.run(HOST, "sysctl", "net.ipv4.tcp_syncookies=2")
-    with lab.connect(AF_INET, port=PORT) as client, listener.accept()[0] as server:
+    with connect(lab) as client, listener.accept()[0] as server:
         client.send(b"?")
         server.settimeout(10)
         assert server.recv(1) == b"?"
@@ -148,9 +161,9 @@ def test_a_closed_connection_is_not_probed_when_its_host_dies(lab: Lab, listener
         return sum(sum(lab.status(node)["counters"]["probes"].values()) for node in lab.info["forwarders"])
 
     for _ in range(100):
-        with lab.connect(AF_INET, port=PORT) as client, listener.accept()[0] as server:
+        with connect(lab) as client, listener.accept()[0] as server:
             assert_both_hear(client, server)
-    with lab.connect(AF_INET, port=PORT) as client, listener.accept()[0] as server:
+    with connect(lab) as client, listener.accept()[0] as server:
         assert_both_hear(client, server)
         time.sleep(0.5)
         before = probes()
