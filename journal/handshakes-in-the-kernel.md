@@ -65,4 +65,4 @@ The threads take no UDP, and on a host with targets no packet for a server, whos
 ## Found by another tester
 
 A killed agent's successor asked a server about a connection that had closed in the kernel. After a request of one byte, the question's numbers were those of a SYN cookie's answer, so the server opened the connection again, and the client's next SYN hung.
-Linux takes any number within three of the right one. The question now has one that lies before those.
+Linux takes any number within three of the right one. The question now has one that lies before those, if the kernel had the hold. For any other hold the same is a known issue, by reading: the simulator has yet to run with the wider rule.

@@ -213,10 +213,11 @@ struct Hold {
     return state != State::kNone ? Isns{true, isn, attempt_server_isn} : Isns{};
   }
   // An old number, which the server answers with an ACK. One near the SYN's would pass for the answer to a
-  // SYN cookie, and a server that has closed the connection would open it again.
+  // SYN cookie, and a server whose close has passed unseen would open the connection again.
   Segment question_for_server() const {
     constexpr uint32_t kCookiesReach = 8;
-    const bool fits_cookie = server_acked == attempt_server_isn + 1 && client_acked - isn <= kCookiesReach;
+    const bool fits_cookie =
+        lagging && server_acked == attempt_server_isn + 1 && client_acked - isn <= kCookiesReach;
     return {
         .seq = fits_cookie ? isn - kCookiesReach : client_acked - 1, .ack = server_acked, .flags = tcp::kAck};
   }
