@@ -218,6 +218,7 @@ Entries from before 0.5.0 use these names:
 - [Asking BIRD whether a route is exported](asking-bird.md) (0.5.0)
 - [The host's table in the kernel, and its cost for a datagram](host-table.md) (0.5.0)
 - [The real path, at one host's share](real-path.md) (0.6.0)
+- [Handshakes and closes in the kernel](handshakes-in-the-kernel.md) (0.6.0)
 - [Bulk TCP through TUN devices: offloads](kernel-offloads.md) (0.2.0)
 - [One program for all threads, and its speed](one-program.md) (0.5.0)
 - [Open connections in the kernel](open-connections-in-the-kernel.md) (0.3.0)
