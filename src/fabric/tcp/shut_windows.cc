@@ -177,16 +177,20 @@ Time ShutWindows::tick() {
   const Time due = std::min(search_silent_sites(), inherited_ > 0 ? now() + 1ms : Time::max());
   if (guards_.empty()) return due;
   if (now() < guards_due_) return std::min(due, guards_due_);
-  size_t steps = 0;
-  absl::erase_if(guards_, [&](auto& entry) {
-    auto& [id, guard] = entry;
-    if (now() < guard.due || steps == kStepsAtOnce || waits_for_the_way(guard)) return false;
-    ++steps;
-    if (guard.hold->id != id) return true;
-    if (step(guard)) return false;
-    mark(*guard.hold, guard.hold->timer(), false);
-    return true;
-  });
+  std::vector<HoldId> ready;
+  for (const auto& [id, guard] : guards_) {
+    if (now() >= guard.due && !waits_for_the_way(guard)) ready.push_back(id);
+  }
+  // The map's order differs from process to process, and a simulated run must replay.
+  const size_t steps = std::min(ready.size(), kStepsAtOnce);
+  std::ranges::partial_sort(ready, ready.begin() + static_cast<ptrdiff_t>(steps));
+  for (const HoldId id : std::span(ready).first(steps)) {
+    Guard& guard = guards_.at(id);
+    const bool has_hold = guard.hold->id == id;
+    if (has_hold && step(guard)) continue;
+    if (has_hold) mark(*guard.hold, guard.hold->timer(), false);
+    guards_.erase(id);
+  }
   if (guards_.empty()) guards_ = {};
   guards_due_ = now() + (steps == kStepsAtOnce ? 1ms : kGuardsTick);
   return std::min(due, guards_due_);
