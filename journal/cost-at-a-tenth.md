@@ -77,6 +77,12 @@ As above, for bf1b10fc, which has much other work too. No run had a wrong answer
 **Every target is missed,** that for refusals only in the first run. The calm has become cheaper and the worst second hardly, so their ratio has risen. This entry's savings of CPU do not show in the total.
 The p999 is worse than 0.5.1's, while the p99 is 38 to 59 ms. The segments that a gate keeps back are the likely cause, as below, but that was not traced on this build.
 
+Two more runs of that build were starved: the host kept their cores waiting for 114 s together. Neither was repeated.
+
+- **Three copies** took 886 bytes for a connection, against a target of 700, and 3.2 µs. That run refused 73,674 in the calm, had three late resets, and **2,817 `wrong_refusals`, which were not traced.**
+  An overloaded drill of 27e18c35 with six copies had 309.
+- **Five million connections** on 18 forwarders collapsed. They refused 7.8 million in the calm, and 150,000 resets were late. The product and the lab need about 28 of the 32 cores for that calm, so no loss fits.
+
 ## A wrong guess
 
 We blamed the tail of 230 ms on tombstones: a moved packet whose vote is one takes a wide lookup. Letting it follow the tombstone changed neither a twin's delays nor its count of lookups, and was taken out.
