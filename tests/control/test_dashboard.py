@@ -43,7 +43,10 @@ def lines(fabric: Fabric, target: dict[str, str]) -> dict[str, float]:
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as answer:
         found = json.load(answer)["data"]["result"]
     legend = target["legendFormat"].replace("{{", "{").replace("}}", "}")
-    return {legend.format(**line["metric"]): float(line["value"][1]) for line in found}
+    # A panel with nothing to count shows a zero, which has no label.
+    return {
+        legend.format(**line["metric"]) if line["metric"] else "": float(line["value"][1]) for line in found
+    }
 
 
 def test_every_panel_has_data_and_the_top_row_shows_a_dead_site(fabric: Fabric) -> None:
@@ -51,6 +54,12 @@ def test_every_panel_has_data_and_the_top_row_shows_a_dead_site(fabric: Fabric) 
         titles = ["Sites to spare", "Dead sites", "Nodes not serving"]
         return [lines(fabric, PANELS[title][0]).get("") for title in titles]
 
+    matches = "name = 'matches'\naddresses = ['198.51.100.1']\nprotocols = ['udp']\nplacement = 'claimed'"
+    services = fabric.folder / "services.toml"
+    services.write_text(
+        f"{fabric.file('west-forwarder').read_text()}\n[[service]]\n{matches}\nports = [8000]"
+    )
+    fabric.run("service", "apply", services)
     site, _ = fabric.play(5000)
     for targets in PANELS.values():
         for target in targets:
