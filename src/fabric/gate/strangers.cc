@@ -6,14 +6,15 @@ namespace ff {
 namespace {
 
 constexpr size_t kFewestOfAClient = 3;
-constexpr size_t kMostKept = 32;  // Of one hold.
+constexpr Duration kErrorWaits = 800ms;  // An error would end the hold's own client too.
+constexpr size_t kMostKept = 32;         // Of one hold.
 constexpr size_t kMostLines = 16384;
 constexpr size_t kMostBytes = size_t{4} << 20;
 
 }  // namespace
 
-// At a young hold a stranger or two may be late ones, though its client is quiet. So they draw no error, and
-// take the tuple back to no host that it has just left.
+// A stranger or two may be late ones, though the hold's client is quiet. So they draw no error, and take the
+// tuple back to no host that it has just left. No number of them that name such a host draws an error.
 void Strangers::take(const Hold& hold, NodeId from, NodeId named, Bytes packet, DatagramName name) {
   const Time now = clocks_.now();
   const bool is_young = hold.is_young_udp(to_seconds(now));
@@ -24,8 +25,9 @@ void Strangers::take(const Hold& hold, NodeId from, NodeId named, Bytes packet, 
   Line& line = lines_.try_emplace(hold.id, Line{now}).first->second;
   if (std::exchange(line.named, named) != named) line.count = 0;
   const bool has_waited = now - line.since >= kStrangerWaits;
-  message.may_be_late = is_young && (++line.count < kFewestOfAClient || !has_waited);
-  if (message.may_be_late && formers.may_have(named)) return counters_.add(Counter::kDropNoRoute);
+  const bool is_client = ++line.count >= kFewestOfAClient && has_waited;
+  if (!is_client && formers.may_have(named)) return counters_.add(Counter::kDropNoRoute);
+  message.may_be_late = !is_client || formers.may_have(named) || now - line.since < kErrorWaits;
   if (has_waited) {
     empty(line, /*sends=*/true);
     return transport_.send(from, message);

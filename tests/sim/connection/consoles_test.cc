@@ -155,6 +155,33 @@ TEST(Consoles, AreNotMovedByLateDatagramsWhileTheirHostIsSilent) {
   }
 }
 
+TEST(Consoles, ThatAreQuietGetNoErrorForALostMatchsLateDatagrams) {
+  Consoles stage;
+  stage.play_in(1);
+  stage.darken(0);
+  stage.run_for(2500ms);
+  for (Client* client : stage.playing()) client->leave(End::kClosed);
+  const auto refused = [&] {
+    return stage.fleet.counters()[Counter::kRefusedDeadHost] +
+           stage.fleet.counters()[Counter::kRefusedNoBackend];
+  };
+  const uint64_t before = refused();
+  for (int late = 0; late < 10; ++late) {
+    stage.run_for(200ms);
+    stage.replay_last_match(/*at_its_own_ingress=*/true);
+  }
+  stage.run_for(1s);
+  EXPECT_EQ(refused(), before);
+}
+
+TEST(Consoles, ThatChangeToALostMatchAreRefusedInTime) {
+  Consoles stage;
+  stage.begin_match_in(2);
+  stage.darken(2);
+  stage.run_for(2s);
+  for (const Client* client : stage.playing()) EXPECT_TRUE(client->connection().ended);
+}
+
 TEST(Consoles, ChangeMatchesBetweenRestarts) {
   Consoles stage;
   stage.restart(*stage.hosts_of(0).front());
