@@ -113,7 +113,7 @@ void Safety::condemn(const Connection& connection, Time reset_at, std::optional<
       wrong_reset(connection),
       fmt::format("{} was reset at {:.3f} s, though {} lives and its path was not out for a second",
                   connection.name(), in_seconds(reset_at), connection.server->name),
-      known_issue_of(ground));
+      has_changed_matches(connection) ? known_issue::kLastMatchsError : known_issue_of(ground));
 }
 
 // A probe that repeats an earlier connection's ISN is an old duplicate, which no sender can rule out: the

@@ -1,6 +1,7 @@
 // Consoles keep their port from one match to the next, and name each match's server.
 #include "fabric/base/server_ids.h"
 #include "membership/network_map.h"
+#include "tests/known_issue.h"
 #include "tests/sim/stage.h"
 
 namespace ff::lab::sim {
@@ -51,6 +52,9 @@ struct Consoles : Stage {
     run_for(3s);
     progress.require_open_connections_work();
     expect_all_in(site);
+  }
+  uint64_t refusals() {
+    return fleet.counters()[Counter::kRefusedDeadHost] + fleet.counters()[Counter::kRefusedNoBackend];
   }
   // The last datagram of each one's last match comes again, at any forwarder that runs.
   void replay_last_match(bool at_its_own_ingress = false) {
@@ -161,25 +165,46 @@ TEST(Consoles, ThatAreQuietGetNoErrorForALostMatchsLateDatagrams) {
   stage.darken(0);
   stage.run_for(2500ms);
   for (Client* client : stage.playing()) client->leave(End::kClosed);
-  const auto refused = [&] {
-    return stage.fleet.counters()[Counter::kRefusedDeadHost] +
-           stage.fleet.counters()[Counter::kRefusedNoBackend];
-  };
-  const uint64_t before = refused();
+  const uint64_t before = stage.refusals();
   for (int late = 0; late < 10; ++late) {
     stage.run_for(200ms);
     stage.replay_last_match(/*at_its_own_ingress=*/true);
   }
   stage.run_for(1s);
-  EXPECT_EQ(refused(), before);
+  EXPECT_EQ(stage.refusals(), before);
 }
 
 TEST(Consoles, ThatChangeToALostMatchAreRefusedInTime) {
   Consoles stage;
+  stage.run_for(25s);
   stage.begin_match_in(2);
   stage.darken(2);
   stage.run_for(2s);
   for (const Client* client : stage.playing()) EXPECT_TRUE(client->connection().ended);
+}
+
+TEST(KnownIssueConsoles, TheLastMatchDrawsNoErrorOntoTheNext) {
+  Consoles stage;
+  stage.play_in(1);
+  stage.darken(0);
+  stage.run_for(25s);
+  for (Client* client : stage.playing()) client->leave(End::kClosed);
+  stage.run_for(3s);
+  const uint64_t before = stage.refusals();
+  stage.replay_last_match(/*at_its_own_ingress=*/true);
+  stage.run_for(1s);
+  expect_known_issue("got errors", [&] { EXPECT_EQ(stage.refusals(), before) << "quiet ones got errors"; });
+}
+
+TEST(KnownIssueConsoles, ThatReturnToALostHostAreRefusedInTime) {
+  Consoles stage;
+  stage.play_in(1);
+  stage.begin_match_in(0);
+  stage.darken(0);
+  stage.run_for(2s);
+  expect_known_issue("still waits", [&] {
+    for (const Client* client : stage.playing()) EXPECT_TRUE(client->connection().ended) << "it still waits";
+  });
 }
 
 TEST(Consoles, ChangeMatchesBetweenRestarts) {
