@@ -5,6 +5,7 @@
 | 300000189 | A site had just woken from a pause and raised its route when the fabric split evenly. The router took a client there, where it was served, and back. Its first ingress doubted a pause only after lowering its *own* route. | Any site's return unsettles the router too. A sparse client in a split that follows a return is reset later. | `Visits.ResetNobodyJustAfterASiteHasReturned`: 42 resets before. |
 | 300000806 | An exit's misses lapsed after 10 s, but its older proof never did. With two sites left no new miss could be proved, so the host went back to an exit behind a source check. | Only a probe that gets out clears an exit. | `Exits.ThatHaveFailedAreLeftUntilAProbeGetsOut` |
 | 400019213 | A monitor woke from a pause to old beats of a host whose site had no forwarder. It left the host out of its report, so the host shared its site's verdict after 0.2 s of silence. | Such a host is listed as unheard, like one of the monitor's own site. | `AHostWithNoForwarder.*` |
+| 77310005, of the kind `long` | No lookup renews a sealed hold, but an ingress cached its route for the usual 15 s. The tuple then opened on another host, and one packet went to the old gate, which dropped it. | A sealed hold's route carries the packets that wait, and is not cached. | `sim.leftover_votes` |
 | 300000614, 300006727, 400002809, 400003033 | A restarted agent chose its exits only with a beat, and dropped the SYN-ACK that came before. | It chooses at once, and the ingress that has sent the SYN will do. | `Exits.AnAgentThatHasJustStartedSendsItsFirstReplies`, which was an expected failure. |
 | 300005621 | A held-up forwarder left a SYN for its repeat when it was 1.4 s old. The repeat had gone to a sibling, which did the same. | No SYN older than its client's first timeout is left. | The seed alone. |
 

@@ -101,8 +101,9 @@ void MovedPackets::on_mine(Peer& host, const msg::Mine& mine) {
   if (waiting == nullptr) return;
   node_.tunnel({host.info.id, mine.hold}, waiting->packet, waiting->name, /*urgent=*/true);
   node_.counters.add(Counter::kTunnelled);
+  const HoldId lasting = mine.quiet && mine.flow.is_tcp() ? HoldId::kNone : mine.hold;
   node_.transport.send(waiting->ingress,
-                       msg::Verified{mine.flow, {host.info.id, mine.hold}, waiting->received, waiting->id});
+                       msg::Verified{mine.flow, {host.info.id, lasting}, waiting->received, waiting->id});
 }
 
 void MovedPackets::on_absent(const Peer& host, const msg::Absent& absent) {

@@ -47,8 +47,8 @@ void GateListing::on_query(Peer& from, const msg::Query& query) {
     }
     const bool is_blocked_udp = !query.flow.is_tcp() && node_.rules.blocks(query.flow);
     if (query.asker != msg::Asker::kHome && !is_blocked_udp) hold->on_lookup(to_seconds(node_.now()));
-    node_.transport.send(
-        from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns(), hold->is_quiet_udp()});
+    node_.transport.send(from, msg::Mine{query.id, query.flow, hold->id, query.asker, hold->isns(),
+                                         hold->is_quiet_udp() || hold->is_sealed()});
     if (hold->is_sealed())  // No release will follow.
       node_.transport.send(
           from, msg::Finished{query.flow, node_.self.id, hold->isn, false, seal_of(*hold, node_.clocks)});

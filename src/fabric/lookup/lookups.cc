@@ -255,8 +255,10 @@ void Lookups::on_mine(const Peer& from, const msg::Mine& mine) {
     cases_.go_wide(*open_case);
     return decider_.advance(*open_case);
   }
-  cache_.put(open_case->key, {from.info.id, mine.hold});
-  cache_.lent().lend(mine.flow, {from.info.id, mine.hold});
+  if (!mine.quiet || !mine.flow.is_tcp()) {
+    cache_.put(open_case->key, {from.info.id, mine.hold});
+    cache_.lent().lend(mine.flow, {from.info.id, mine.hold});
+  }
   passing_.resolve(*open_case, {from.info.id, mine.hold});
 }
 
@@ -267,6 +269,7 @@ void Lookups::on_verified(Peer& from, const msg::Verified& verified) {
   node_.ask_about(verified.route.host, from);
   const Key key = node_.hasher.key(verified.flow);
   passed_.settle(verified.id);
+  if (verified.route.hold == HoldId::kNone) return;  // It is sealed.
   const CachedRoute* cached = cache_.find(key);
   // A late answer still spares the next packets their question. The hold is that much nearer to its end.
   if (is_too_old(node_, verified.received)) {
