@@ -11,3 +11,5 @@ that player's question. The map showed it: the flow's note had an earlier questi
 scratch space can run with interrupts on.
 
 **Test:** `test_each_of_two_servers_answers_one_socket_from_its_own_port`, by chance only.
+
+**Repeated** later with 3,000 exchanges to a run on crowded cores: the fix passed 9 runs of each family. So did 0.5.1 in 11, so that stress did not provoke the race, and proves little.
