@@ -30,6 +30,12 @@ The first real run hung where the simulator had not. The gate asked whether the 
 The first design ended the old hold and nothing more. `spec/switching.pml` gave a second server in 6,009 states: a plain round for the second host had won and was still on its way while the client went there and back.
 The old gate now raises the tuple's floor, as it does in a tie. With two hosts the model is safe in 4.6 million states. Three hosts have not been searched.
 
+## A former hold that stayed
+
+`Left` was sent once. A tester restarted the old host's agent during the change, and 5 to 11 of 60 real consoles later reached the old server with datagrams that had no id. After a cut of 3 s it was 25.
+The model did not show it, and the simulator's check of the gates skips flows with ids. The ingress now repeats `Left` until the host has been alive for 8 s.
+That duty lives in one process, so a crash of it before the host's return is a known issue. A cure would keep it in the votes, or in the new hold.
+
 ## Costs
 
 For 20 s the new hold takes only datagrams that name it, and stays out of the kernel, whose check passes those with no id. That kept BPF unchanged.

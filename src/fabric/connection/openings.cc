@@ -432,7 +432,7 @@ void Openings::on_admitted(uint64_t id, Route route) {
     cache_.lent().lend(key.flow, route);
   }
   if (const Route former = opening->takeover.former; opening->takes_over())
-    node_.transport.send(former.host, msg::Left{key.flow, former.hold, opening->chosen.ballot});
+    former_holds_.tell(former.host, msg::Left{key.flow, former.hold, opening->chosen.ballot});
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);
@@ -516,6 +516,7 @@ Time Openings::tick() {
   admission_.tick();
   answers_.tick();
   slow_runners_.tick();
+  former_holds_.tick();
   left_.tick(node_.now());
   const Time starts_due =
       std::min({challenge_some(), start_some(), check_last_tries(), second_copies_.tick()});
@@ -523,7 +524,7 @@ Time Openings::tick() {
 }
 
 void Openings::serialize(Archive& archive) {
-  archive(admission_, answers_, second_copies_);
+  archive(admission_, answers_, second_copies_, former_holds_);
   openings_.serialize(archive, [&](Opening& opening) {
     opening.backlog.serialize(archive, budget_);
     archive(opening.stage, opening.place, opening.persist, opening.resent, opening.reused, opening.rounds,

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "fabric/admission/admission_control.h"
+#include "fabric/connection/former_holds.h"
 #include "fabric/connection/home.h"
 #include "fabric/connection/parts.h"
 #include "fabric/connection/slow_runners.h"
@@ -164,6 +165,7 @@ class Openings {
   };
   std::deque<LastTry> last_tries_;
   FirstTries left_;
+  FormerHolds former_holds_{node_, node_.transport};
   SlowRunners slow_runners_{node_};
   AnswerTimer answers_;
   AdmissionControl admission_;

@@ -53,6 +53,23 @@ struct Consoles : Stage {
     progress.require_open_connections_work();
     expect_all_in(site);
   }
+  // The first match's host is away while they change to the second.
+  void leave_an_absent_host(bool is_restart, const std::function<void()>& meanwhile = [] {}) {
+    auto& host = *hosts_of(0).front();
+    is_restart ? host.crash() : host.set_unplugged(true);
+    run_for(is_restart ? 300ms : 2500ms);
+    begin_match_in(1);
+    run_for(1s);
+    meanwhile();
+    is_restart ? host.restart() : host.set_unplugged(false);
+    expect_to_go_on_in(1);
+  }
+  size_t held_in(SiteId site) {
+    const Agent& agent = *dynamic_cast<Host&>(*hosts_of(site).front()).agent();
+    return std::ranges::count_if(playing(), [&](const Client* client) {
+      return agent.backend_of(client->connection().flow).has_value();
+    });
+  }
   uint64_t refusals() {
     return fleet.counters()[Counter::kRefusedDeadHost] + fleet.counters()[Counter::kRefusedNoBackend];
   }
@@ -140,6 +157,22 @@ TEST(Consoles, KeepTheirNewMatchWhenTheLastOnesHostReturns) {
   stage.hosts_of(0).front()->set_unplugged(false);
   stage.kill_every_forwarder(300ms);
   stage.expect_to_go_on_in(1);
+}
+
+TEST(Consoles, LeaveNoHoldAtAHostThatWasAway) {
+  for (const bool is_restart : {true, false}) {
+    Consoles stage;
+    ASSERT_EQ(stage.held_in(0), 48);
+    stage.leave_an_absent_host(is_restart);
+    EXPECT_EQ(stage.held_in(0), 0) << is_restart;
+  }
+}
+
+TEST(KnownIssueConsoles, LeaveNoHoldThoughTheirForwardersRestart) {
+  Consoles stage;
+  stage.leave_an_absent_host(/*is_restart=*/false, [&] { stage.kill_every_forwarder(300ms); });
+  expect_known_issue("still holds",
+                     [&] { EXPECT_EQ(stage.held_in(0), 0) << "the last host still holds them"; });
 }
 
 TEST(Consoles, AreNotMovedByLateDatagramsWhileTheirHostIsSilent) {
