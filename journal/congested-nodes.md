@@ -54,3 +54,6 @@ With queues of 300 ms, eight seeds of `CongestedColumn.*` all lose nothing from 
 - The extra traffic is bounded, but is no small share: a squeezed node is still offered about 750 more datagrams a second.
 - A node that loses only outward learns of it from its peers' reports, and no test covers that alone. A whole site behind a full link is treated as before.
 - A node whose card always loses on all paths stays congested, so a narrow or still lossier path to it is not found.
+
+A byte more in a proposal later moved the test's one draw from 1.56 to 2.06. Ten draws gave 1.46 to 2.06 with that byte, with a mean of 1.69, and 1.48 to 1.85 without, with a mean of 1.64.
+So the test now bounds the mean of four draws, the old one among them, by 1.9, and demands the recovery of each.

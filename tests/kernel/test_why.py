@@ -122,6 +122,7 @@ def test_each_drop_has_its_own_cause(tmp_path: Path) -> None:
         # A successor remembers them, goes on counting, and writes none again.
         lab.do("agent_upgrade", site=1, backend=0)
         wait_until(lab.handovers, "the successor has taken over")
+        wait_until(lambda: why("--to", f"{lab.vips[AF_INET]}:{RELEASED}"), "it has the admin port")
         assert why("--to", f"{lab.vips[AF_INET]}:{RELEASED}") == {("reset", "released")}
         metrics = lab.run(
             "router",
