@@ -34,7 +34,10 @@ The old gate now raises the tuple's floor, as it does in a tie. With two hosts t
 
 `Left` was sent once. A tester restarted the old host's agent during the change, and 5 to 11 of 60 real consoles later reached the old server with datagrams that had no id. After a cut of 3 s it was 25.
 The model did not show it, and the simulator's check of the gates skips flows with ids. The ingress now repeats `Left` until the host has been alive for 8 s.
-That duty lives in one process, so a crash of it before the host's return is a known issue. A cure would keep it in the votes, or in the new hold.
+That duty lives in one process, so a crash of it before the host's return is a known issue. The tester's two runs then had none of 60.
+
+A second tester sent 90 consoles from A to B and back, around a restart of A's agent. In three runs 1, 0 and 3 of them later reached B. By reading, a takeover that fails while the *new* host restarts
+is followed by a plain opening, which tells nobody. Sending `Left` before the admit was not tried, since a straggler could then end a live hold. A cure for both would keep the duty in the votes, or in the new hold.
 
 ## Costs
 
