@@ -164,7 +164,12 @@ TEST_P(ServerIdsTest, AClientLeavesADeadServerAndItsLateDatagramDrawsNoError) {
   EXPECT_FALSE(send(1, id_of(6), 2s));
   EXPECT_FALSE(was_refused());
   EXPECT_TRUE(send(1, id_of(5)));
-  for (int tries = 0; tries < 3; ++tries) send(1, id_of(6), 200ms);
+  for (int tries = 0; tries < 3; ++tries) {
+    send(1, id_of(6), 200ms);
+    EXPECT_FALSE(was_refused()) << "it has only just left that host";
+  }
+  fabric_.run_for(22s);
+  EXPECT_FALSE(send(1, id_of(6), 2s));
   EXPECT_TRUE(was_refused());
 }
 
