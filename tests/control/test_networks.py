@@ -129,6 +129,7 @@ def test_nodes_restart_and_hand_over_with_it_and_need_no_etcd(mapped: Fabric) ->
         running = mapped.processes.pop(node)
         mapped.spawn(node, [PROGRAM, node.split("-")[1], "--config", mapped.file(node), "--take-over"])
         assert running.wait(30) == 0
+        eventually(lambda node=node: mapped.status(node))  # The successor gets the admin port a moment later.
     digest = mapped.ask("networks", "show")["digest"]
     restart_without_etcd(mapped)
     for site in SITES:
