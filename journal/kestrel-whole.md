@@ -238,3 +238,12 @@ Nobody was misrouted, wrongly reset or left hanging. But 1.4 million were late, 
 We take that for the slow machine's forwarders lowering their routes, and the routers hashing whole sites anew. It was not traced.
 
 Not run at the whole size: two more seeds, the four variants, and 300 forwarders on any later commit than run 26's.
+
+## The release, on both fleets
+
+**The question.** Run 28 left it open whether 1,200 forwarders carry the whole load through the loss. They need 134 GB, and one machine has 125. Ten machines of 8 cores are the fewest that
+have that memory with room to spare, and give each column a whole number of forwarders and hosts. We ask for twelve, vet them, and give back the worst two. The clock is 28 times slower, which gives
+each machine the margin that run 28's had. A second void run would be the last of this kind.
+
+The same machines then run 300 forwarders once, with a clock that is 16 times slower, since no valid run of the whole has had the code that is to be released.
+Both together may take 80 core-hours. A run is void by the drill's own rules.
