@@ -24,13 +24,15 @@ TEST(UdpLinkTest, ThePacketsOfAShortQueueThatNeverEmptiesAreYoung) {
   };
 
   send(1);
-  Time now = clock_now();
+  // The link dates its first packets by its creation, on the real clock. Only the time of the steps counts.
+  const Time began = clock_now();
+  Time now = began;
   for (int step = 0; step < 100; ++step) {
     send(UdpOptions().batch);
     now += 10ms;
     const Link::Batch batch = link->receive(now);
     ASSERT_FALSE(batch.drained);
-    ASSERT_LE(now - batch.received, 100ms);
+    ASSERT_LE(now - std::max(batch.received, began), 100ms);
   }
 }
 
