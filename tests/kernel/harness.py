@@ -109,9 +109,12 @@ class Lab:
         self.first_ports = itertools.cycle(range(32768, 60992, PORTS_OF_A_SOCKET))
         scenario = folder / "scenario.toml"
         scenario.write_text(topology)
-        subprocess.run(self.command("up", scenario, "--kernel", *flags), check=True, timeout=120)
+        self.come_up(self.command("up", scenario, "--kernel", *flags))
         self.info = json.loads((self.folder / "lab.json").read_text())
         self.vips = {socket.AF_INET: self.info["vip"], socket.AF_INET6: self.info["vip6"]}
+
+    def come_up(self, command: list[str]) -> None:
+        subprocess.run(command, check=True, timeout=120)
 
     def __enter__(self):
         return self
@@ -287,12 +290,24 @@ class BgpLab(Lab):
     """
 
     def __init__(self, folder: Path, topology: str = TOPOLOGY) -> None:
+        self.shipped: dict[Path, str] = {}
         super().__init__(folder, "--bgp", topology=topology)
-        files = [] if STRICT else Path(self.info["bird"]).parent.glob("*.bird.conf")
-        self.shipped = {file: file.read_text() for file in files}
-        for file, text in self.shipped.items():
-            self.configure_bird(file, re.sub(r"multiplier \d+;", "multiplier 60;", text))
         wait_until(self.has_converged, "every session has outlasted that, or is back")
+
+    def come_up(self, command: list[str]) -> None:
+        """The lab waits for all its sessions at once, so each BIRD is slowed as soon as it runs."""
+        with concurrent.futures.ThreadPoolExecutor(1) as thread:
+            up = thread.submit(super().come_up, command)
+            while concurrent.futures.wait([up], 0.05).not_done:
+                self.slow_bfd()
+            up.result()
+        self.slow_bfd()
+
+    def slow_bfd(self) -> None:
+        for log in [] if STRICT else self.folder.glob("*/*.bird.log"):
+            if (file := log.with_suffix(".conf")) not in self.shipped and "Started" in log.read_text():
+                self.shipped[file] = file.read_text()
+                self.configure_bird(file, re.sub(r"multiplier \d+;", "multiplier 60;", self.shipped[file]))
 
     def has_converged(self) -> bool:
         forwarders = self.info["forwarders"]
