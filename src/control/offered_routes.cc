@@ -9,6 +9,7 @@ namespace {
 constexpr uint32_t kOfferedTable = 7100;
 constexpr uint32_t kMetricIfPreferred = 100;
 constexpr uint32_t kMetricOfALastResort = 200;
+constexpr int kMostFailures = 20;  // In a row. The device is then out of reach, as in another namespace.
 
 }  // namespace
 
@@ -41,12 +42,25 @@ bool OfferedRoutes::add(const IpAddress& address) {
   return netlink_.add_route_if_absent(route(address, offer_.announcement));
 }
 
+// Another program may take the device down or delete it between any two steps. All its routes go with it, so
+// nothing stale is left, and the next call puts them back.
 void OfferedRoutes::set(const RouteOffer& offer) {
-  const Announcement before = std::exchange(offer_.announcement, offer.announcement);
+  try {
+    change_to(offer);
+    failures_ = 0;
+  } catch (const std::system_error& error) {
+    constexpr std::array kOfALostDevice{ENETDOWN, ENODEV, EBADFD};
+    if (std::ranges::count(kOfALostDevice, error.code().value()) == 0 || ++failures_ > kMostFailures) throw;
+  }
+}
+
+void OfferedRoutes::change_to(const RouteOffer& offer) {
+  const Announcement before = offer_.announcement;
   const bool is_offered = offer.announcement != Announcement::kWithdrawn;
   const bool has_new_list = offer.addresses.count != 0 && offer.addresses != offer_.addresses;
   const auto add_one = std::bind_front(&OfferedRoutes::add, this);
   if (is_offered || before != Announcement::kWithdrawn) device_index_ = device_.restore();
+  offer_.announcement = offer.announcement;
   if (before == offer.announcement && !has_new_list)
     return is_offered ? checks_.run(addresses_, add_one) : void();
 

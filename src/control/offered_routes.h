@@ -43,6 +43,7 @@ class OfferedRoutes {
   void set(const RouteOffer& offer);
 
  private:
+  void change_to(const RouteOffer& offer);
   bool add(const IpAddress& address);
   KernelRoute route(const IpAddress& address, Announcement announcement) const;
 
@@ -53,6 +54,7 @@ class OfferedRoutes {
   RouteOffer offer_;
   std::vector<IpAddress> addresses_;
   SpotChecks checks_;
+  int failures_ = 0;
 };
 
 }  // namespace ff

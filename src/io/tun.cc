@@ -32,6 +32,13 @@ struct VirtioHeader {
   uint16_t checksum_offset = 0;
 };
 
+// Never 0, which in a route would make a blackhole that outlives the device.
+unsigned index_of(const ifreq& device) {
+  const unsigned index = if_nametoindex(device.ifr_name);
+  if (index == 0) throw std::system_error(errno, std::generic_category(), "cannot find a TUN device");
+  return index;
+}
+
 void bind_device(int fd, const TunDevice::Options& options) {
   ifreq request{};
   options.name.copy(request.ifr_name, IFNAMSIZ - 1);
@@ -40,7 +47,7 @@ void bind_device(int fd, const TunDevice::Options& options) {
   checked(ioctl(fd, TUNSETIFF, &request), failure);
   checked(ioctl(fd, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6),
           "cannot set a TUN device's offloads");
-  Netlink().bring_up(if_nametoindex(request.ifr_name), options.mtu, TunDevice::kQueuePackets);
+  Netlink().bring_up(index_of(request), options.mtu, TunDevice::kQueuePackets);
 }
 
 }  // namespace
@@ -64,7 +71,7 @@ unsigned TunDevice::restore() const {
   const Descriptor any(checked(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), failure));
   checked(ioctl(any.get(), SIOCGIFFLAGS, &request), failure);
   const bool is_up = (request.ifr_flags & IFF_UP) != 0;
-  const unsigned index = if_nametoindex(request.ifr_name);
+  const unsigned index = index_of(request);
   if (!is_up) Netlink().bring_up(index, options_.mtu, kQueuePackets);
   return index;
 }

@@ -128,7 +128,8 @@ class Lab:
         subprocess.run(self.command("down"), check=True, timeout=60)
         for program in self.programs:
             program.communicate(timeout=10)
-        assert (self.folder / "lab.log").read_text() == "the lab is down\n", "a node has failed"
+        log = (self.folder / "lab.log").read_text()  # It has the last lines of each node that has ended.
+        assert log == "the lab is down\n", f"a node has failed:\n{log}"
 
     def command(self, verb, *words):
         return [PROGRAM, "lab", verb, "--dir", str(self.folder), *map(str, words)]

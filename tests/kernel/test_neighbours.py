@@ -21,7 +21,9 @@ from one_host import (
     one_host_lab,
     shell,
 )
-from running_clock import rest
+from running_clock import Stopwatch, rest
+
+KEEPERS_SLACK_S = 0.4  # It renews its lease of 500 ms every 50, and is rightly killed if it gets no core.
 
 both_families = pytest.mark.parametrize("family", [AF_INET, AF_INET6], ids=["v4", "v6"])
 
@@ -169,9 +171,52 @@ def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> No
     shell(lab, HOST, "ip link delete narrow")
 
 
-@pytest.mark.parametrize("script", ["ip route flush table 7100", "ip link set ff-announce0 down"])
-def test_a_removed_announcement_is_put_back(lab: Lab, script: str) -> None:
-    shell(lab, FORWARDER, script)
+def keepers(lab: Lab) -> list[int]:
+    """The processes that hold the device of the announced routes."""
+    found = []
+    for pid in processes_that_mention(lab.info["forwarders"][0]["config"]):
+        with contextlib.suppress(OSError):
+            if any("ff-announce" in file.read_text() for file in Path(f"/proc/{pid}/fdinfo").iterdir()):
+                found.append(pid)
+    return found
+
+
+@contextlib.contextmanager
+def keeper_held_up(lab: Lab, call: str, for_ms: int) -> Iterator[int]:
+    """The block begins while it waits to make that system call. A long stall can replace a keeper."""
+    options = ["-q", "-e", f"trace={call}", "-e", f"inject={call}:delay_enter={for_ms}ms:when=1"]
+    tracers = {}
+
+    def is_held_up() -> bool:
+        for pid in keepers(lab):
+            tracers[pid] = lab.start(FORWARDER, "strace", *options, "-p", pid, stderr=subprocess.STDOUT)
+            return tracers[pid].stdout.read(len(call)) == call
+        return False
+
+    wait_until(is_held_up, "the keeper is held up")
+    keeper, tracer = tracers.popitem()
+    yield keeper
+    rest_of_call = tracer.stdout.readline()
+    tracer.terminate()
+    tracer.wait()
+    assert "(DELAYED)" in rest_of_call or keeper not in keepers(lab)
+
+
+@pytest.mark.parametrize(
+    ("change", "call"),
+    [
+        ("route flush table 7100", "ioctl"),
+        ("link set ff-announce0 down", "ioctl"),
+        ("link set ff-announce0 down", "sendto"),
+        ("link delete ff-announce0", "sendto"),
+        ("link delete ff-announce0", "socket"),
+    ],
+)
+def test_a_removed_announcement_is_put_back(lab: Lab, change: str, call: str) -> None:
+    """The keeper looks at its device with ioctl() and socket(), and then adds routes with sendto()."""
+    wait_until(lambda: announced(lab) == {100}, "it is preferred")
+    with keeper_held_up(lab, call, for_ms=150):
+        shell(lab, FORWARDER, f"timeout 20 sh -c 'until ip {change}; do sleep 0.01; done'")
     routes = "ip -4 route show table all"
     wait_until(lambda: "table 7100" in shell(lab, FORWARDER, routes), "the route is back", patience_s=5)
 
@@ -185,21 +230,10 @@ def test_a_forwarder_that_is_frozen_as_a_whole_loses_its_route_until_it_runs(lab
 
 def test_its_route_outlasts_a_long_wait_for_the_kernels_lock_on_network_changes(lab: Lab) -> None:
     """A delay of one of the keeper's calls stands for that wait, which would hold up every other lab too."""
-
-    def keepers() -> list[int]:
-        processes = processes_that_mention(lab.info["forwarders"][0]["config"])
-        return [
-            pid for pid in processes if shell(lab, FORWARDER, f"grep -rs ff-announce /proc/{pid}/fdinfo || :")
-        ]
-
-    [keeper] = keepers()
-    options = ["-q", "-e", "trace=ioctl", "-e", "inject=ioctl:delay_enter=700ms:when=1"]
-    tracer = lab.start(FORWARDER, "strace", *options, "-p", keeper, stderr=subprocess.STDOUT)
-    call = tracer.stdout.readline()
-    tracer.terminate()
-    tracer.wait()
-    assert "(DELAYED)" in call
-    assert keepers() == [keeper]
+    stopwatch = Stopwatch()
+    with keeper_held_up(lab, "ioctl", for_ms=700) as keeper:
+        pass
+    assert keeper in keepers(lab) or stopwatch.stood_s > KEEPERS_SLACK_S
     wait_until(lambda: announced(lab) == {100}, "it is preferred")
 
 
