@@ -628,7 +628,7 @@ Entries from before 0.5.0 use these names:
 - [A fixed-port client's second match was not recorded](bugs/fixed-ports-second-match.md) (0.5.1)
 - [A killed container's datagrams waited for the next one](bugs/queued-for-the-next-container.md) (0.5.1)
 - [A server that was replaced as its agent stopped passed on its players](bugs/replaced-as-the-agent-stops.md) (0.5.1)
-- [Claims get 503 beside stale forwarders in two sites (K100)](bugs/claims-beside-stale-forwarders.md) (0.5.1)
+- [Claims get 503 beside stale forwarders in two sites](bugs/claims-beside-stale-forwarders.md) (0.5.1)
 - [UDP flows did not follow their server to its first target](bugs/first-target.md) (0.5.1)
 - [A crashed match's players reached the next match at the same target](bugs/next-match-at-a-target.md) (0.5.1)
 - [A macvlan container's successor got its players](bugs/replaced-macvlan-container.md) (0.5.1)
@@ -686,8 +686,8 @@ Entries from before 0.5.0 use these names:
 - [A container that was replaced just after a restart passed on its players](bugs/targets-waited-for-the-hooks.md) (0.5.1)
 - [Three fixes that harmed other players](bugs/last-repairs-of-hosts.md) (0.5.1)
 - [A restarted agent took its own copy of a route for a way out](bugs/own-copy-of-a-route.md) (0.5.1)
-- [A container's link that was down for under a second reset TCP (K109)](bugs/brief-loss-of-a-containers-link.md) (0.5.1)
-- [A container behind a gateway is not missed (K64)](bugs/container-behind-a-gateway.md) (0.5.1)
+- [A container's link that was down for under a second reset TCP](bugs/brief-loss-of-a-containers-link.md) (0.5.1)
+- [A container behind a gateway is not missed](bugs/container-behind-a-gateway.md) (0.5.1)
 - [A firewall that rejects untracked packets ended redirected connections](bugs/rejected-redirect.md) (0.5.1)
 - [A reload after the agent's restart reset redirected connections](bugs/reload-after-a-restart.md) (0.5.1)
 - [A firewall's reload gave UDP players an error](bugs/reload-drew-errors.md) (0.5.1)

@@ -1,6 +1,6 @@
 # Five old misses under load
 
-Earlier runs left these notes with no test (K108, K116, K140, K142, K143). Each was run again.
+Earlier runs left these notes with no test. Each was run again.
 
 ## Every node stalls for 500 ms
 

@@ -1,6 +1,6 @@
 # A starved node kept its duties
 
-**Found by** the large runs of 0.5.0 (K77, K138), and then by [the starved soak](starved-soak.md). An agent that ran a few times a second kept getting new players. Such a forwarder kept its seats, its route and its place as a monitor.
+**Found by** the large runs of 0.5.0, and then by [the starved soak](starved-soak.md). An agent that ran a few times a second kept getting new players. Such a forwarder kept its seats, its route and its place as a monitor.
 
 **Cause.** A node was alive or silent, and each heartbeat made it alive again.
 

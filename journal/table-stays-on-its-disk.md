@@ -1,6 +1,6 @@
 # Leaving the table on its disk, so that clearing `/dev/shm` cannot lose it
 
-**Found by** the model-labelled review of known bugs (K23). [An earlier entry](bugs/cleared-shared-memory.md) only argued against this cure, so we built it: the agent never moves its table, and writes it by hand, as in a container.
+**Found by** the model-labelled review of known bugs. [An earlier entry](bugs/cleared-shared-memory.md) only argued against this cure, so we built it: the agent never moves its table, and writes it by hand, as in a container.
 
 | Real programs, `state_dir` on ext4, one run each | The table moves | The table stays |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Sending unknown UDP flows to the host whose table is in doubt
 
-**Found by** the model-labelled review of known bugs (K82). With no witness and no ledgers, new UDP flows are refused for 320 s. [An earlier entry](restored-tables.md#the-ledgers-are-lost-too) only argued against the one other answer.
+**Found by** the model-labelled review of known bugs. With no witness and no ledgers, new UDP flows are refused for 320 s. [An earlier entry](restored-tables.md#the-ledgers-are-lost-too) only argued against the one other answer.
 So we built it in the simulator: the rebuild does not wait, and every unknown UDP flow is placed on the doubted host.
 
 | Hosts that restart with no witness | Result |

@@ -1,6 +1,6 @@
 # Voting before the hosts' lists are in
 
-**Found by** the model-labelled review of known bugs (K87). After every forwarder has restarted, new connections are refused until the tables are back.
+**Found by** the model-labelled review of known bugs. After every forwarder has restarted, new connections are refused until the tables are back.
 
 **Attempt.** A home in a rebuild voted as soon as the other seats had adopted its epoch, first on TCP alone and then on UDP too. Nearly every SYN is of a new tuple, so that looked harmless.
 

@@ -25,6 +25,6 @@ nothing unread looks the same until the client writes.
 
 The kernel drops over-limit packets without waking anybody. It leaves a dropped packet's tuple in one of 64 places, if that is free, and the forwarder empties them. With many such flows that is a sample.
 
-Neither Debian nor conda-forge had Grafana, so the dashboard has still not been seen in one.
+No package of Grafana was at hand, so the dashboard has still not been seen in one.
 
 Tests: `kernel.why`, `AdminTest`, `tests/control/alerts_test.yml`.

@@ -1,6 +1,6 @@
 # Proposals were repeated into congested links
 
-**Found by** [a run of 240 forwarders](../starvation.md#not-done) behind a starved relay (K146).
+**Found by** [a run of 240 forwarders](../starvation.md#not-done) behind a starved relay.
 
 **Cause.** With no other site in sight, a round's patience is 20 ms. A forwarder with 333 new players a second then sent 9,326 proposals a second.
 

@@ -1,4 +1,4 @@
-# A container's link that was down for under a second reset TCP (K109)
+# A container's link that was down for under a second reset TCP
 
 **Found by** a review, and traced with busy clients: 3 of 10 outages of 0.3 to 0.9 s reset the IPv4 client. Idle clients, and outages that keep the carrier, were never reset.
 

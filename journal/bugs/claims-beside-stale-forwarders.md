@@ -1,4 +1,4 @@
-# Claims get 503 beside stale forwarders in two sites (K100)
+# Claims get 503 beside stale forwarders in two sites
 
 The review of claims found this. It is open.
 

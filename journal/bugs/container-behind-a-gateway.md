@@ -1,4 +1,4 @@
-# A container behind a gateway is not missed (K64)
+# A container behind a gateway is not missed
 
 The review of the known issues listed this. It is open.
 

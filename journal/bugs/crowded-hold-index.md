@@ -1,6 +1,6 @@
 # With three copies, a host's index was crowded
 
-**Found by** [the figures of 0.5.0](../figures-0.5.md) (K75). With three copies the agents took more CPU, and players were refused in a calm.
+**Found by** [the figures of 0.5.0](../figures-0.5.md). With three copies the agents took more CPU, and players were refused in a calm.
 
 **Cause.** The index gave each shard an equal stretch of slots. With fewer copies than sites a host has the tuples of only some shards, so each of those overflowed into a long run that had to be searched and shifted.
 
@@ -21,6 +21,6 @@
 | Refused in a calm | 38,227 | 0 | 2,033 | 0 |
 | Over 1 s late | 1,213 | 117 | 161 | 7 |
 
-Runs so near the limit differ widely, so the table does not show what the index gains. Nor is it proved to have caused the refusals at 1.2 million connections. No wave of refusals followed the votes' move (K76).
+Runs so near the limit differ widely, so the table does not show what the index gains. Nor is it proved to have caused the refusals at 1.2 million connections. No wave of refusals followed the votes' move.
 
 **Test.** `HoldIndex.IsNoSlowerAtAHostWithOnlySomeShards`. With every 64th shard the old index was twelve times slower.

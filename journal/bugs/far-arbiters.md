@@ -1,6 +1,6 @@
 # Far sites, or one lost notice, gave an address two hosts
 
-**Found by** the model-labelled review of known bugs (K31), and left open by [the arbiter's entry](first-choices.md).
+**Found by** the model-labelled review of known bugs, and left open by [the arbiter's entry](first-choices.md).
 
 **Cause.** A home passed over any other home beyond a round trip of 175 ms, for fear that the wait would refuse a UDP flow. That put a wrong answer before a refusal, and the fear had not been measured.
 And a gate repeated a lost notice only after up to 32 s, while the first choice lasts 5 s.

@@ -1,6 +1,6 @@
 # A home that is reached through a far site refused UDP flows
 
-**Found by** [the simulator](../reviews-0.5/eight-seeds.md), in seed 8315668 (K90).
+**Found by** [the simulator](../reviews-0.5/eight-seeds.md), in seed 8315668.
 
 **Cause.** With the path between a site's only two forwarders gone round, each exchange with the local home crossed a long link four times, and the flow ran out of time.
 

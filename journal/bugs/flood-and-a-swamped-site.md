@@ -1,6 +1,6 @@
 # Healthy forwarders buried a starved one in a flood's rounds
 
-**Found by** a tester of 0.5.0 (K93): see [the earlier attempts](a-flood-through-a-failure.md#another-cause-too-little-cpu).
+**Found by** a tester of 0.5.0: see [the earlier attempts](a-flood-through-a-failure.md#another-cause-too-little-cpu).
 
 **Cause.** A forwarder that was behind deferred the flood's SYNs. The others had time, so they started rounds for theirs, and the slow one had to vote on each.
 

@@ -1,6 +1,6 @@
 # Ended UDP flows filled the forwarders beside a dark site
 
-**Found by** the model-labelled review of [the fix for cut-off clients](client-at-a-silent-site.md), as a regression from 0.5.0 (K10, K133). [Shedding](shed-flows.md) freed the hosts, but the homes keep every vote, and in the end refuse all new UDP players. It is still open: a cure was built, worked, and was undone.
+**Found by** the model-labelled review of [the fix for cut-off clients](client-at-a-silent-site.md), as a regression from 0.5.0. [Shedding](shed-flows.md) freed the hosts, but the homes keep every vote, and in the end refuse all new UDP players. It is still open: a cure was built, worked, and was undone.
 
 **Cause.** The majority cannot tell a dark site from one that is cut off, so it takes no flow to have ended.
 

@@ -1,6 +1,6 @@
 # Nudges kept a busy agent overloaded
 
-**Found by** reproducing [an old note](../host-table.md) (K144) with real kernels: 64,000 fresh TCP connections to one host, which then send 30,000 messages a second, on five cores.
+**Found by** reproducing [an old note](../host-table.md) with real kernels: 64,000 fresh TCP connections to one host, which then send 30,000 messages a second, on five cores.
 The clients must run on the lab's router, since its emulated Internet drops packets beyond about 40,000 a second.
 
 **Cause.** Each connection's first exchange passes through the agent, which is more than it can carry. It then took its own backlog for a gap, and took every connection back from the kernel in order to nudge it. So the overload began anew.

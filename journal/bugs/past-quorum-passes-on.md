@@ -1,6 +1,6 @@
 # One replaced home knew, and did not tell the others
 
-**Found by** the simulator, as the rest of K21: see [the earlier entry](past-quorum.md). A host told its own site's old forwarder of the rebuild. The other two heard no host, stayed a quorum, and reset a live connection for a dead host's stale vote.
+**Found by** the simulator, as the rest of a bug: see [the earlier entry](past-quorum.md). A host told its own site's old forwarder of the rebuild. The other two heard no host, stayed a quorum, and reset a live connection for a dead host's stale vote.
 
 **Cause.** A home told its new seats only to whoever asked it something, and the two others did not need it.
 

@@ -1,6 +1,6 @@
 # A restored table left silent clients waiting
 
-**Found by** the model-labelled review of known bugs, as the rest of K2. A table was rolled back while every forwarder restarted, so none could expose it. The TCP clients that it lacked heard nothing until they sent.
+**Found by** the model-labelled review of known bugs. A table was rolled back while every forwarder restarted, so none could expose it. The TCP clients that it lacked heard nothing until they sent.
 
 **Cause.** The ledgers still had those connections' votes and hold numbers, but nobody compared them with the table's.
 

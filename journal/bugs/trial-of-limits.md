@@ -1,6 +1,6 @@
 # The trial of limits refused its own ordinary players
 
-**Found by** [the last check of 0.5.0](../reviews-0.5/release.md) (K99).
+**Found by** [the last check of 0.5.0](../reviews-0.5/release.md).
 
 **Cause.** The trial's, and not the product's. All of its IPv6 players have one address, so `flows_per_address` rightly held them to 40 flows a host.
 
