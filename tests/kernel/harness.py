@@ -8,7 +8,6 @@ import itertools
 import json
 import os
 import re
-import select
 import signal
 import socket
 import struct
@@ -19,7 +18,8 @@ import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
-from running_clock import Stopwatch, rest, running_time
+from newcomers import Greeting, connect_stream, events_of, greetings, note_arrival, repeat_refused_greetings
+from running_clock import Stopwatch, rest
 from stalls import STRICT
 
 HERE = Path(__file__).parent
@@ -74,22 +74,48 @@ def forget_neighbours(device: str) -> str:
 def readable(sockets: list[socket.socket], patience_s: float) -> list[socket.socket]:
     """Like select(), in running time."""
     stopwatch = Stopwatch()
-    while not (ready := select.select(sockets, [], [], 0.005)[0]) and stopwatch.running_s < patience_s:
-        pass
-    return ready
+    while True:
+        ready = list(events_of(sockets, wait_ms=5))
+        if not repeat_refused_greetings() and (ready or stopwatch.running_s >= patience_s):
+            return ready
 
 
 class LabSocket(socket.socket):
-    """The time-out of recv() is in running time."""
+    """It waits for data in running time."""
+
+    has_yet_to_greet = False
+
+    def join(self, address: tuple[str, int]) -> None:
+        """Like connect(), for a player who is to be served: see newcomers.py."""
+        if self.type == socket.SOCK_STREAM:
+            connect_stream(self, address)
+        else:
+            self.connect(address)
+            self.has_yet_to_greet = True
+
+    def send(self, data: bytes) -> int:
+        if self.has_yet_to_greet:
+            greetings[self], self.has_yet_to_greet = Greeting(), False
+        elif self in greetings:
+            repeat_refused_greetings()
+        if greeting := greetings.get(self):
+            greeting.datagrams.append(data)
+        return super().send(data)
+
+    def wait_for_data(self) -> None:
+        if self.timeout and not readable([self], self.timeout):
+            raise TimeoutError
 
     def recv(self, size: int) -> bytes:
-        began_at = running_time()
-        try:
-            return super().recv(size)
-        except TimeoutError:
-            if not readable([self], began_at + self.timeout - running_time()):
-                raise
-        return super().recv(size)
+        self.wait_for_data()
+        note_arrival(data := super().recv(size))
+        return data
+
+    def recvfrom(self, size: int) -> tuple[bytes, tuple[str, int]]:
+        self.wait_for_data()
+        data, sender = super().recvfrom(size)
+        note_arrival(data)
+        return data, sender
 
 
 def processes_that_mention(text):
@@ -175,6 +201,12 @@ class Lab:
         return made
 
     def connect(self, family, kind=socket.SOCK_STREAM, place="client", port=ECHO_PORT):
+        made = self.open(family, kind, place=place)
+        made.join((self.vips[family], port))
+        return made
+
+    def knock(self, family, kind=socket.SOCK_STREAM, place="client", port=ECHO_PORT):
+        """Like connect(), where a refusal is expected or counted."""
         made = self.open(family, kind, place=place)
         made.connect((self.vips[family], port))
         return made

@@ -139,7 +139,7 @@ def is_in_kernel(lab: Lab, client: socket, server: socket, replies_only: bool = 
 def assert_refused(lab: Lab) -> None:
     wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 0, "the host closes")
     with pytest.raises(ConnectionRefusedError):
-        lab.connect(AF_INET)
+        lab.knock(AF_INET)
 
 
 class SilenceError(Exception):

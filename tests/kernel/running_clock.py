@@ -26,6 +26,7 @@ AFTERMATH_S = 1.5
 
 lost_s = multiprocessing.RawValue("d", 0)
 stands_at = multiprocessing.RawValue("d", math.inf)  # Unless the watcher has made another visit by then.
+calm_at = multiprocessing.RawValue("d", 0)  # When the last hitch's aftermath ends.
 
 
 def running_time() -> float:
@@ -42,18 +43,18 @@ def excused_s(began: float, ended: float, stood_s: float) -> float:
 
 def watch(parent: int) -> None:
     tun = os.open("/dev/net/tun", os.O_RDWR)
-    last, calm_at = time.monotonic(), 0.0
+    last = time.monotonic()
     for core in itertools.cycle(os.sched_getaffinity(0)):
         if os.getppid() != parent:
             return
         os.sched_setaffinity(0, [core])
         time.sleep(BETWEEN_VISITS_S)
         if (woken := time.monotonic()) - last > HITCH_S:
-            calm_at = woken + AFTERMATH_S
+            calm_at.value = woken + AFTERMATH_S
         with contextlib.suppress(OSError):  # It takes the lock before it finds that there is no device.
             fcntl.ioctl(tun, TUNGETIFF, bytes(40))
         now = time.monotonic()
-        lost_s.value += now - last if now < calm_at else max(now - last - LONGEST_VISIT_S, 0)
+        lost_s.value += now - last if now < calm_at.value else max(now - last - LONGEST_VISIT_S, 0)
         stands_at.value = now - lost_s.value + LONGEST_VISIT_S
         last = now
 
@@ -92,6 +93,13 @@ class Stopwatch:
     @property
     def stood_s(self) -> float:
         return max(time.monotonic() - self.began_at - self.running_s, 0)
+
+    @property
+    def met_hitch(self) -> bool:
+        """Or its aftermath."""
+        if STRICT:
+            return stalls_so_far().explain_suspicion(self.began_at, time.monotonic())
+        return self.began_at < calm_at.value or self.stood_s >= HITCH_S
 
 
 def turns(seconds: float, every_s: float) -> Iterator[None]:

@@ -20,7 +20,7 @@ def test_their_flows_end_and_one_that_a_silent_socket_hears_does_not(tmp_path: P
         heard = lab.connect(AF_INET, SOCK_DGRAM, port=PORT)
         heard.send(b"join")
         server.connect(server.recvfrom(10)[1])
-        consoles = [lab.connect(family, SOCK_DGRAM, port=PORT) for family in [AF_INET, AF_INET6] * CONSOLES]
+        consoles = [lab.knock(family, SOCK_DGRAM, port=PORT) for family in [AF_INET, AF_INET6] * CONSOLES]
         untold = set(consoles)
         for turn in range(4 * CLOSED_FOR_S):
             assert turn < 4 * TOLD_WITHIN_S or not untold

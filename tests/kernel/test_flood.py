@@ -60,7 +60,7 @@ def statuses(lab: Lab) -> list[dict]:
 
 def join(lab: Lab, place: str, family: int) -> tuple[socket.socket, float]:
     began = time.monotonic()
-    connection = lab.connect(family, place=place)
+    connection = lab.knock(family, place=place)
     waited_s = time.monotonic() - began
     read_greeting(connection)
     return connection, waited_s

@@ -55,7 +55,7 @@ def test_a_port_that_a_game_host_drops_costs_only_its_own_clients(lab: Lab, fami
     with firewall(lab, HOST, "input", "tcp dport 7022 drop"):
         for port in (7023, 7022):  # The host itself refuses the first, which is closed.
             with pytest.raises(ConnectionRefusedError):
-                lab.connect(family, port=port)
+                lab.knock(family, port=port)
         assert_served(lab)
     assert refused_unanswered(lab) == before + 1
 
@@ -72,7 +72,7 @@ def test_a_client_whose_first_syn_a_game_host_drops_is_served(lab: Lab) -> None:
 
 @both_families
 def test_a_game_hosts_firewall_that_drops_udp_is_noticed(lab: Lab, family: int) -> None:
-    with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.connect(family, SOCK_DGRAM) as udp:
+    with firewall(lab, HOST, "input", "udp dport 7000 drop"), lab.knock(family, SOCK_DGRAM) as udp:
         udp.settimeout(2)
         with pytest.raises(ConnectionRefusedError):
             exchange(udp)
@@ -388,7 +388,7 @@ def test_a_silent_container_is_left_alone_and_one_behind_a_firewall_is_noticed(l
         server.bind(("", 7000))
         with lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp:
             keep_sending(udp, 2)
-        with firewall(lab, HOST, "forward", "drop"), lab.connect(AF_INET, SOCK_DGRAM, port=7001) as udp:
+        with firewall(lab, HOST, "forward", "drop"), lab.knock(AF_INET, SOCK_DGRAM, port=7001) as udp:
             udp.settimeout(2)
             with pytest.raises(ConnectionRefusedError):
                 exchange(udp)

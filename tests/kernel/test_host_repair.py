@@ -141,7 +141,7 @@ def test_a_firewall_is_noticed_without_the_kernels_btf(lab: Lab) -> None:
             assert_go_on(served)
         # The second drops by its chain's policy, which Linux does in another function.
         for family, rule in itertools.product([V4, V6], ["udp dport 7000 drop", DROP_BY_POLICY]):
-            with firewall(lab, HOST, "input", rule), lab.connect(family, UDP) as udp:
+            with firewall(lab, HOST, "input", rule), lab.knock(family, UDP) as udp:
                 udp.settimeout(2)
                 with pytest.raises(ConnectionRefusedError):
                     exchange(udp)
@@ -258,7 +258,7 @@ def test_a_full_state_folder_is_a_refusal(lab):
         wait_until(is_full, "the table can grow no more")
         wait_for_hosts(lab, 0)
         with pytest.raises(ConnectionRefusedError):
-            lab.connect(V4)
+            lab.knock(V4)
         assert_go_on(old)
     shell(lab, f"rm {filler}")
     wait_for_hosts(lab, 1)

@@ -40,7 +40,7 @@ def test_its_players_reach_no_second_server(tmp_path: Path, first_port: int) -> 
             restart_agent(lab, f"{PROGRAM} service apply {tmp_path}/moved.toml --force --timeout 0 -c {file}")
 
             def newcomer_is_served() -> bool:
-                with lab.connect(AF_INET, SOCK_DGRAM, port=CHAT_PORT) as newcomer:
+                with lab.knock(AF_INET, SOCK_DGRAM, port=CHAT_PORT) as newcomer:
                     newcomer.send(b"new")
                     return bool(select([second], [], [], 0.2)[0])
 

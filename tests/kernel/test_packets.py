@@ -61,7 +61,7 @@ def test_a_wildcard_server_sees_the_players_own_address(lab, family):
 def test_a_port_with_no_server_refuses(lab, family):
     with lab.open(family) as tcp, pytest.raises(ConnectionRefusedError):
         tcp.connect((lab.vips[family], 9))
-    with lab.connect(family, socket.SOCK_DGRAM, port=9) as udp, pytest.raises(ConnectionRefusedError):
+    with lab.knock(family, socket.SOCK_DGRAM, port=9) as udp, pytest.raises(ConnectionRefusedError):
         exchange(udp, b"anyone?")
 
 

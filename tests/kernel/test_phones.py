@@ -148,7 +148,7 @@ def test_downloads_go_on(tmp_path: Path) -> None:
 @pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues/moving-phone-at-its-limit.toml")
 def test_known_issue_a_lone_phone_changes_its_port_more_often_than_its_limit(tmp_path: Path) -> None:
     def is_served_at_a_new_port() -> bool:
-        with contextlib.suppress(ConnectionRefusedError), lab.connect(AF_INET, SOCK_DGRAM) as phone:
+        with contextlib.suppress(ConnectionRefusedError), lab.knock(AF_INET, SOCK_DGRAM) as phone:
             phone.send(datagram)
             assert phone.recv(99) == datagram
             return True

@@ -79,7 +79,7 @@ def test_players_reach_the_server_that_claimed_their_port(tmp_path: Path) -> Non
         rest(1)
         stopwatch = Stopwatch()
         with pytest.raises(ConnectionRefusedError):
-            lab.connect(socket.AF_INET)
+            lab.knock(socket.AF_INET)
         assert stopwatch.running_s < 2
 
 

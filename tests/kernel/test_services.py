@@ -89,7 +89,7 @@ def launch_chat(lab: Lab, services: str) -> list[socket]:
     wait_until(lambda: routes_to_ipv6(lab) == 3, "every forwarder announces the address")
 
     def is_served() -> bool:
-        with contextlib.suppress(ConnectionRefusedError), lab.connect(AF_INET6, port=CHAT_PORT):
+        with contextlib.suppress(ConnectionRefusedError), lab.knock(AF_INET6, port=CHAT_PORT):
             return True
         return False
 

@@ -176,7 +176,7 @@ def test_a_firewall_behind_a_shaper_is_noticed(lab: Lab) -> None:
     with (
         shaper_and_mapped_port(lab),
         firewall(lab, HOST, "input", "udp dport 7000 drop"),
-        lab.connect(AF_INET, SOCK_DGRAM) as udp,
+        lab.knock(AF_INET, SOCK_DGRAM) as udp,
     ):
         let_nodes_look()  # The agent has yet to find the shaper.
         udp.settimeout(2)

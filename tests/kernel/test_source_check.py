@@ -42,7 +42,7 @@ def source_check(lab: Lab, also: str = "") -> Iterator[None]:
 
 
 def test_a_host_behind_a_source_check_refuses_its_players_until_that_ends(lab: Lab) -> None:
-    with source_check(lab), lab.connect(AF_INET, SOCK_DGRAM) as early:
+    with source_check(lab), lab.knock(AF_INET, SOCK_DGRAM) as early:
         early.send(b"move")
         early.settimeout(6)
         with pytest.raises(ConnectionRefusedError):
@@ -99,7 +99,7 @@ def test_a_tcp_client_is_refused_behind_a_check_that_no_probe_finds(lab: Lab, fa
 def test_known_issue_a_check_of_the_other_family_is_found(lab: Lab) -> None:
     with firewall(lab, "router", "prerouting", f"ip6 saddr {lab.vips[AF_INET6]} drop"):
         time.sleep(3)
-        with lab.connect(AF_INET6, SOCK_DGRAM) as udp, served_or_refused():
+        with lab.knock(AF_INET6, SOCK_DGRAM) as udp, served_or_refused():
             udp.settimeout(2)
             exchange(udp)
 

@@ -115,7 +115,7 @@ def test_a_backends_target_gets_its_players_and_netfilter_tracks_none(lab: Lab) 
                     assert exchange(udp, data := os.urandom(size)) == data
                 assert f"={udp.getsockname()[0]} " not in shell(lab, "cat /proc/net/nf_conntrack")
     with pytest.raises(ConnectionRefusedError):
-        lab.connect(V4, port=7300)
+        lab.knock(V4, port=7300)
 
 
 @pytest.mark.parametrize("place", [BOX, HOST], ids=["container", "host"])
@@ -187,7 +187,7 @@ def test_the_hosts_firewall_sees_a_targets_players(lab: Lab) -> None:
     ban = "type filter hook forward priority -1; ip daddr 172.17.0.2 drop;"
     shell(lab, f"nft 'table ip ban {{ chain c {{ {ban} }}; }}'")
     try:
-        with lab.connect(V4, UDP, port=7305) as udp, pytest.raises(ConnectionRefusedError):
+        with lab.knock(V4, UDP, port=7305) as udp, pytest.raises(ConnectionRefusedError):
             exchange(udp, b"join")
     finally:
         shell(lab, "nft delete table ip ban")

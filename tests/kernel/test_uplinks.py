@@ -123,7 +123,7 @@ def test_an_earlier_filter_for_a_services_port_does_no_harm(lab: Lab, port: int)
     assert_served(lab)
     classify_first(lab, port)
     rest(1)
-    with lab.connect(AF_INET, SOCK_DGRAM) as udp, served_or_refused():
+    with lab.knock(AF_INET, SOCK_DGRAM) as udp, served_or_refused():
         udp.settimeout(2)
         exchange(udp)
     assert_served(lab)
@@ -194,7 +194,7 @@ def test_losing_the_ipv6_route_ends_only_the_ipv6_players(lab: Lab) -> None:
         exchange(tcp4)
         exchange(udp4)
         with pytest.raises(ConnectionRefusedError):
-            lab.connect(AF_INET6)
+            lab.knock(AF_INET6)
 
 
 def test_a_host_with_only_a_route_to_some_players_serves_them_and_refuses_the_others(lab: Lab) -> None:
@@ -204,7 +204,7 @@ def test_a_host_with_only_a_route_to_some_players_serves_them_and_refuses_the_ot
     assert fault(lab) == ""
     assert_served(lab)
     with pytest.raises(ConnectionRefusedError):
-        lab.connect(AF_INET6, place="nat-client")
+        lab.knock(AF_INET6, place="nat-client")
 
 
 def test_a_host_with_no_gateway_serves_the_players_on_its_link(lab: Lab) -> None:

@@ -83,7 +83,7 @@ def count_told(players: list[socket.socket], seconds: float) -> int:
 def wait_for_container(lab: Lab) -> None:
     def answers(family: int) -> bool:
         with (
-            lab.connect(family, UDP, port=PORTS["container"]) as udp,
+            lab.knock(family, UDP, port=PORTS["container"]) as udp,
             contextlib.suppress(ConnectionRefusedError),
         ):
             return is_answered(udp)
