@@ -59,7 +59,7 @@ void add_init(CLI::App& app) {
                    "three or five forwarders)")
       ->allow_extra_args(false);
   init->add_option("--copies", arguments->starter.copies,
-                   "How many sites record each connection (default: every site, up to 7)")
+                   "How many sites record each connection (default: every site, or 5 of eight or more)")
       ->check(CLI::Range(kFewestCopies, kMaxSites));
   init->add_option("--panels", arguments->starter.panels,
                    "Which sites, if those are not all (default: anchored)")
