@@ -25,6 +25,7 @@ HITCH_S = 0.1
 AFTERMATH_S = 1.5
 
 lost_s = multiprocessing.RawValue("d", 0)
+aftermaths_s = multiprocessing.RawValue("d", 0)  # The part of that in which the machine did run.
 stands_at = multiprocessing.RawValue("d", math.inf)  # Unless the watcher has made another visit by then.
 calm_at = multiprocessing.RawValue("d", 0)  # When the last hitch's aftermath ends.
 
@@ -54,7 +55,10 @@ def watch(parent: int) -> None:
         with contextlib.suppress(OSError):  # It takes the lock before it finds that there is no device.
             fcntl.ioctl(tun, TUNGETIFF, bytes(40))
         now = time.monotonic()
-        lost_s.value += now - last if now < calm_at.value else max(now - last - LONGEST_VISIT_S, 0)
+        stalled_s = max(now - last - LONGEST_VISIT_S, 0)
+        aftermath_s = now - last - stalled_s if now < calm_at.value else 0
+        lost_s.value += stalled_s + aftermath_s
+        aftermaths_s.value += aftermath_s
         stands_at.value = now - lost_s.value + LONGEST_VISIT_S
         last = now
 
@@ -103,9 +107,9 @@ class Stopwatch:
 
 
 def turns(seconds: float, every_s: float) -> Iterator[None]:
-    """For so much running time."""
-    stopwatch = Stopwatch()
-    while stopwatch.running_s < seconds:
+    """For so much running time. Only one aftermath is added, since the hitches may never end."""
+    stopwatch, before_s = Stopwatch(), aftermaths_s.value
+    while stopwatch.running_s + max(aftermaths_s.value - before_s - AFTERMATH_S, 0) < seconds:
         yield
         time.sleep(every_s)
 

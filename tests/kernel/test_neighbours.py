@@ -173,12 +173,8 @@ def test_a_whole_datagram_is_not_split_for_an_idle_narrow_device(lab: Lab) -> No
 
 def keepers(lab: Lab) -> list[int]:
     """The processes that hold the device of the announced routes."""
-    found = []
-    for pid in processes_that_mention(lab.info["forwarders"][0]["config"]):
-        with contextlib.suppress(OSError):
-            if any("ff-announce" in file.read_text() for file in Path(f"/proc/{pid}/fdinfo").iterdir()):
-                found.append(pid)
-    return found
+    pids = processes_that_mention(lab.info["forwarders"][0]["config"])
+    return [pid for pid in pids if shell(lab, FORWARDER, f"grep -rs ff-announce /proc/{pid}/fdinfo || :")]
 
 
 @contextlib.contextmanager
