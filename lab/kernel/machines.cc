@@ -13,11 +13,15 @@ constexpr std::string_view kForward = R"(
   sysctl -q net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
   sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0)";
 
+// Without `nodad`, an IPv6 address waits for a worker of the kernel's. A BGP session that comes up before
+// that never has an IPv6 next hop. So the link-local addresses, which Linux would make alike, are added too.
 constexpr std::string_view kRouter = R"(
   sysctl -q net.ipv4.fib_multipath_hash_policy=1 net.ipv6.fib_multipath_hash_policy=1
-  ip link add sites address 02:00:00:00:00:01 up type bridge mcast_snooping 0
+  ip link add sites address 02:00:00:00:00:01 type bridge mcast_snooping 0
+  ip address add fe80::ff:fe00:1/64 dev sites nodad
+  ip link set sites up
   ip address add 198.18.0.1/16 dev sites
-  ip address add fd00::1/64 dev sites
+  ip address add fd00::1/64 dev sites nodad
   ip route add blackhole {vip} metric 4096
   ip route add blackhole {vip6} metric 4096)";
 
@@ -27,18 +31,18 @@ constexpr std::string_view kClient = R"(
   ip address add 2001:db8:1::2/128 dev lo nodad
   ip link add nat up type veth peer name outer netns {nat_router}
   ip address add 192.0.2.1/24 dev nat
-  ip address add 2001:db8:2::1/64 dev nat)";
+  ip address add 2001:db8:2::1/64 dev nat nodad)";
 
 // Like a home router, it lets in only packets of tracked connections, and neighbour discovery.
 constexpr std::string_view kNatRouter = R"(
   ip link set outer up
   ip address add 192.0.2.2/24 dev outer
-  ip address add 2001:db8:2::2/64 dev outer
+  ip address add 2001:db8:2::2/64 dev outer nodad
   ip route add default via 192.0.2.1
   ip route add default via 2001:db8:2::1
   ip link add inner up type veth peer name eth0 netns {nat_client}
   ip address add 198.19.0.1/24 dev inner
-  ip address add fd01::1/64 dev inner
+  ip address add fd01::1/64 dev inner nodad
   nft 'table inet nat {{ chain out {{ type nat hook postrouting priority srcnat; oif outer masquerade random; }}; }}'
   nft 'table inet firewall {{
     chain from_outside {{ ct state established,related accept; icmpv6 type {{ 135, 136 }} accept; drop; }}
@@ -49,7 +53,7 @@ constexpr std::string_view kNatRouter = R"(
 constexpr std::string_view kNatClient = R"(
   ip link set eth0 up
   ip address add 198.19.0.2/24 dev eth0
-  ip address add fd01::2/64 dev eth0
+  ip address add fd01::2/64 dev eth0 nodad
   ip route add default via 198.19.0.1
   ip route add default via fd01::1)";
 
@@ -59,9 +63,10 @@ constexpr std::string_view kCable = R"(
 
 constexpr std::string_view kNode = R"(
   sysctl -q net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2
+  ip address add fe80::ff:fe00:{high:x}{low:02x}/64 dev eth0 nodad
   ip link set eth0 up
   ip address add {address}/16 dev eth0
-  ip address add fd00::{high:x}{low:02x}/64 dev eth0
+  ip address add fd00::{high:x}{low:02x}/64 dev eth0 nodad
   ip route add default via 198.18.0.1
   ip route add default via fd00::1)";
 
