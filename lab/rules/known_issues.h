@@ -18,8 +18,4 @@ inline constexpr std::string_view kSecondTryInALag =
 inline constexpr std::string_view kVotesLost =
     "KnownIssueRefusals.NewcomersAreAcceptedAfterADeathBesideLostMachines";
 
-inline constexpr std::string_view kLastMatchsError = "KnownIssueConsoles.TheLastMatchDrawsNoErrorOntoTheNext";
-inline constexpr std::string_view kChangeToALostMatch =
-    "KnownIssueConsoles.ThatReturnToALostHostAreRefusedInTime";
-
 }  // namespace ff::lab::known_issue

@@ -69,11 +69,9 @@ void check_answer(const World& world, const Connection& connection, const Incide
   if (answered - owed <= kMostAnswerTime) return;
   const bool is_known = is_udp && resends_into_a_lag(connection, incident) &&
                         answered - connection.first_sent <= kMostAnswerTime + kLookup;
-  const std::string_view of_a_console =
-      has_changed_matches(connection) && !connection.established ? known_issue::kChangeToALostMatch : "";
   throw Violation(Breach::kLateAnswer,
                   fmt::format("{} had no answer for {} ms", connection.name(), (answered - owed) / 1ms),
-                  is_known ? known_issue::kSecondTryInALag : of_a_console);
+                  is_known ? known_issue::kSecondTryInALag : "");
 }
 
 }  // namespace ff::lab::sim

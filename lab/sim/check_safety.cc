@@ -56,11 +56,10 @@ void Safety::check_flow_has_ended(const Packet& packet, const ServerLife& server
 }
 
 void Safety::check_one_backend(const Packet& packet, const ServerLife& server) {
+  if (packet.kind == PacketKind::kUdp) check_flow_has_ended(packet, server);
   Connection* connection = history_.connection_of(packet.bytes);
-  const uint64_t named = connection != nullptr ? connection->server_id : 0;
-  if (packet.kind == PacketKind::kUdp && named == 0) check_flow_has_ended(packet, server);
   if (connection == nullptr) return;
-  if (named != 0 && named != server.id) {
+  if (connection->server_id != 0 && connection->server_id != server.id) {
     throw Violation(Breach::kSecondBackend, fmt::format("{} was handed {}, which names another server",
                                                         server.name, describe(packet, history_)));
   }
@@ -113,7 +112,7 @@ void Safety::condemn(const Connection& connection, Time reset_at, std::optional<
       wrong_reset(connection),
       fmt::format("{} was reset at {:.3f} s, though {} lives and its path was not out for a second",
                   connection.name(), in_seconds(reset_at), connection.server->name),
-      has_changed_matches(connection) ? known_issue::kLastMatchsError : known_issue_of(ground));
+      known_issue_of(ground));
 }
 
 // A probe that repeats an earlier connection's ISN is an old duplicate, which no sender can rule out: the
@@ -144,8 +143,7 @@ void Safety::check_gate(size_t host, const std::string& name, const std::vector<
   bool found = false;
   for (const Buffer& packet : packets) {
     const Connection* connection = history_.connection_of(packet);
-    // Only its tuple's last gate can tell that a client has changed servers.
-    if (connection == nullptr || connection->server_id != 0) continue;
+    if (connection == nullptr) continue;
     // A UDP flow's first packet may come by its tuple's old route, and that server is then its own.
     if (connection->server == nullptr ? !has_counted : connection->server->host == host) continue;
     if (connection->ended || (!has_counted && connection->server->died)) {

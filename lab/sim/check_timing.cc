@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "lab/rules/known_issues.h"
 #include "lab/sim/check_answer.h"
 #include "lab/sim/check_split.h"
 #include "lab/sim/sending.h"
@@ -74,8 +73,7 @@ void check_calm(const World& world, const Connection& connection, const Incident
   const bool refused = connection.ended && connection.end == End::kRefused;
   if (refused && calm && !world.history.has_lost(connection.server_id) && !stuck.contains(connection.flow) &&
       !world.outages.some_host_lacked_exits({connection.first_sent - kAftermath, *connection.ended})) {
-    throw Violation(Breach::kCalmRefusal, fmt::format("{} was refused in a calm", connection.name()),
-                    has_changed_matches(connection) ? known_issue::kLastMatchsError : "");
+    throw Violation(Breach::kCalmRefusal, fmt::format("{} was refused in a calm", connection.name()));
   }
   if (lost_its_server(connection) || (loss && !calm && !connection.established))
     stuck.insert(connection.flow);

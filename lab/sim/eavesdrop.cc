@@ -27,7 +27,6 @@ std::string show(Serial<kSeries> serial) {
 }
 std::string show(SiteSet sites) { return fmt::format("{:b}", sites.bits()); }
 std::string show(Ballot /*ballot*/) { return "ballot"; }
-std::string show(FormerHosts hosts) { return hosts.empty() ? "-" : "takes over"; }
 std::string show(DatagramName name) { return name ? fmt::format("name {:x}", name.id) : "-"; }
 std::string show(msg::Seal seal) { return seal.lasts_s != 0 ? fmt::format("for {} s", seal.lasts_s) : "-"; }
 std::string show(msg::Numbers numbers) { return numbers.known ? fmt::format("ack {}", numbers.ack) : "-"; }

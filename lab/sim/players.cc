@@ -48,10 +48,13 @@ std::vector<Client*> Players::connect_again() {
   return made;
 }
 
-std::vector<Client*> Players::connect_newcomers(size_t count, std::optional<Duration> write_gap) {
+std::vector<Client*> Players::connect_newcomers(size_t count, std::optional<Duration> write_gap,
+                                                uint64_t server_id) {
   std::vector<Client*> made;
   while (made.size() < count) {
-    made.push_back(&connect(new_player(), [] {}));
+    Player player = new_player();
+    player.server_id = server_id;
+    made.push_back(&connect(player, [] {}));
     made.back()->start(write_gap);
   }
   return made;
@@ -111,13 +114,10 @@ void Players::play(size_t index) {
   if (settled_) return;
   Random& random = world_.random(Chance::kPlayers);
   Player& player = players_[index];
-  if (!random.chance(traffic_.reuse)) {
-    player.flow = new_flow(player.flow.client.address);
-    player.server_id = 0;
-  }
-  // Once a tuple has named a server, it always does.
-  if (world_.plan.has_ids() && !player.flow.is_tcp() && (player.server_id != 0 || random.chance(0.6)))
-    player.server_id = find_a_match().value_or(player.server_id);
+  if (!random.chance(traffic_.reuse)) player.flow = new_flow(player.flow.client.address);
+  // A client that changes servers needs a new socket.
+  if (world_.plan.has_ids() && !ports_.contains(player.flow))
+    player.server_id = !player.flow.is_tcp() && random.chance(0.6) ? find_a_match().value_or(0) : 0;
   Client& client = connect(player, [this, index] {
     world_.timeline.after(world_.random(Chance::kPlayers).any_scale(20ms, traffic_.longest_rest),
                           [this, index] { play(index); });

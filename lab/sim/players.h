@@ -16,8 +16,9 @@ class Players {
   void close_all();
   // A well-behaved connection from each player's last 5-tuple, or else from new ones.
   std::vector<Client*> connect_again();
-  std::vector<Client*> connect_newcomers(size_t count, std::optional<Duration> write_gap = 1s);
-  // With `server_id`, its datagrams name that server.
+  // With a `server_id`, the datagrams name that server.
+  std::vector<Client*> connect_newcomers(size_t count, std::optional<Duration> write_gap = 1s,
+                                         uint64_t server_id = 0);
   void reconnect(const Connection& ended, uint64_t server_id = 0);
   // A SYN, an ACK or, with no flags, a datagram of no connection, from an address that never answers.
   void send_forged(SiteId site, uint8_t flags);

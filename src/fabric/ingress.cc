@@ -160,19 +160,6 @@ void Ingress::on_returned(Peer& from, const msg::Returned& returned) {
   lookups_.on_returned(from, key, packet, node_.now() - age, returned);
 }
 
-void Ingress::on_stranger(const Peer& host, const msg::Stranger& stranger) {
-  const Packet packet = parse_packet(stranger.packet, Direction::kToServer);
-  if (packet.kind != PacketKind::kUdp) return node_.counters.add(Counter::kDropMalformed);
-  const Key key = node_.hasher.key(packet.flow);
-  const Route former{host.info.id, stranger.hold};
-  if (const CachedRoute* cached = cache_.find(key); cached != nullptr && cached->route() != former)
-    return node_.tunnel(cached->route(), packet.bytes, stranger.name);
-  node_.notifier.hear(packet);
-  Backlog backlog;
-  if (backlog.keep(node_, budget_, packet.bytes, node_.now(), stranger.name))
-    openings_.take_over(key, std::move(backlog), {former, stranger.formers, stranger.may_be_late});
-}
-
 void Ingress::refuse_unserved(const Packet& packet) {
   node_.counters.add(Counter::kDropNoService);
   const bool answerable =

@@ -16,7 +16,6 @@ class Ingress {
   void on_packets(std::span<const Bytes> packets, Time received);
   void on_passed(const msg::Passed& passed);
   void on_fragment(const msg::Fragment& fragment);
-  void on_stranger(const Peer& host, const msg::Stranger& stranger);
   void on_returned(Peer& from, const msg::Returned& returned);
   Time tick();
   // The cache is not carried: the local homes fill it again.

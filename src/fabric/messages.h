@@ -27,11 +27,11 @@ using All =
             Yielded, Told, Proof, GetWaits, Waits, NamedData, ForPlayer, Probe, Claimed, ProbeHeard, Departed,
             Way, Lost, Finding, GetPass, Pass, Reply, GetNetworks, Networks, LastHold, Settle, Settled,
             Reused, HalfOpen, Outdated, Present, LastClaim, Plea, Reprieve, Parcel, Receipt, GetSilentHosts,
-            SilentHost, Stranger, Left, Record, Recorded, GetStep, Ready>;
+            SilentHost, Record, Recorded, GetStep, Ready>;
 
 // The others are only for forwarders.
 using OnlyForAgents = mp_list<Data, NamedData, Admit, PortsUsed, ProbeHeard, Query, Yield, Deposit, Heir,
-                              GetRoster, Enrolled, Pass, LastClaim, Reprieve, Left, Recorded>;
+                              GetRoster, Enrolled, Pass, LastClaim, Reprieve, Recorded>;
 using AlsoForAgents = mp_list<Copy, Owed, Who, Changes, View, LastHold, Departed, GetStep>;
 using OnlyForStartup = mp_list<Roster>;
 using ForTheTransport = mp_list<Relay, Relayed, Probe, Arrivals, Way, Parcel, Receipt>;
@@ -42,7 +42,7 @@ using ForForwarders = boost::mp11::mp_set_difference<All, OnlyForAgents, OnlyFor
 using OnTunnel = mp_list<Data, Admit, Rejected, Query, Mine, Absent, NotMine, Fragment, Who, Introduce, Offer,
                          Moved, Owed, Outdated, Returned, Verified, Confirmed, NoPlace, Admitted, Passed,
                          PortsUsed, PortsHeard, NoWayBack, Proof, NamedData, ForPlayer, ProbeHeard, Lost,
-                         Finding, GetPass, Pass, Reply, Reused, Stranger, Left, Parcel, Receipt>;
+                         Finding, GetPass, Pass, Reply, Reused, Parcel, Receipt>;
 using OnLiveness = mp_list<Beat, Report, Echo, View, Changes, ChangesRead, Enrol, Enrolled, Probe, Arrivals,
                            Way, LastClaim, Plea, Reprieve>;
 

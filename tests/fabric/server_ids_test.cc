@@ -112,65 +112,16 @@ TEST_P(ServerIdsTest, AnIdReachesAHostOfWhichItsIngressHasYetToRead) {
   }
 }
 
-TEST_P(ServerIdsTest, AClientThatKeepsItsPortChangesServersAgainAndAgain) {
-  for (std::set<uint32_t> visited; const uint32_t host : {4, 5, 6, 4, 5, 4}) {
-    // These may be late ones.
-    for (int tries = visited.insert(host).second ? 0 : 2; tries > 0; --tries)
-      EXPECT_FALSE(send(1, id_of(host), 400ms));
-    EXPECT_TRUE(send(1, id_of(host), 500ms));
-    EXPECT_FALSE(was_refused());
-    for (const uint32_t id : {4, 5, 6})
-      EXPECT_EQ(fabric_.agent(id)->find_hold(flow_of(1)) != nullptr, id == host);
+TEST_P(ServerIdsTest, ATupleThatAnotherServerHoldsIsRefusedUntilItLapses) {
+  ASSERT_TRUE(send(1, id_of(4)));
+  const Time began = fabric_.now;
+  while (fabric_.now < began + kUdpIdle - 10s) {
+    ASSERT_FALSE(send(1, id_of(5), 10s));
+    ASSERT_TRUE(was_refused());
   }
-}
-
-TEST_P(ServerIdsTest, OneThatHasLongBeenSilentDoesNotWaitForThat) {
-  ASSERT_TRUE(send(1, id_of(4), 25s));
-  EXPECT_TRUE(send(1, id_of(5)));
+  fabric_.run_for(45s);
+  EXPECT_TRUE(send(1, id_of(5), 1s));
   EXPECT_EQ(host_of(1), 5);
-}
-
-TEST_P(ServerIdsTest, AnotherIdTakesNoTupleFromAClientThatPlays) {
-  for (int turn = 0; turn < 150; ++turn) {
-    ASSERT_TRUE(send(1, id_of(4)));
-    ASSERT_FALSE(send(1, id_of(5)));
-    ASSERT_FALSE(was_refused());
-  }
-  EXPECT_EQ(host_of(1), 4);
-}
-
-TEST_P(ServerIdsTest, ADatagramWithNoIdReachesTheNewServerOnlyWhenItCannotBeALateOne) {
-  ASSERT_TRUE(send(1, 0));
-  ASSERT_TRUE(send(1, id_of(host_of(1) == 5 ? 4 : 5), 500ms));
-  for (const Time changed = fabric_.now; fabric_.now < changed + kLinger + kMargin - 1s;)
-    ASSERT_FALSE(send(1, 0, 1s));
-  fabric_.run_for(4s);
-  EXPECT_TRUE(send(1, 0));
-}
-
-TEST_P(ServerIdsTest, AChangeToNoServerIsRefusedAndLeavesTheFlowAsItWas) {
-  ASSERT_TRUE(send(1, id_of(4), 25s));
-  EXPECT_FALSE(send(1, id_of(2), 1s));
-  EXPECT_TRUE(was_refused());
-  EXPECT_TRUE(send(1, 0));
-  EXPECT_EQ(host_of(1), 4);
-}
-
-TEST_P(ServerIdsTest, AClientLeavesADeadServerAndItsLateDatagramDrawsNoError) {
-  ASSERT_TRUE(send(1, id_of(6)));
-  fabric_.frozen = {3, 6};
-  fabric_.run_for(3s);
-  EXPECT_TRUE(send(1, id_of(5), 500ms));
-  EXPECT_FALSE(send(1, id_of(6), 2s));
-  EXPECT_FALSE(was_refused());
-  EXPECT_TRUE(send(1, id_of(5)));
-  for (int tries = 0; tries < 3; ++tries) {
-    send(1, id_of(6), 200ms);
-    EXPECT_FALSE(was_refused()) << "it has only just left that host";
-  }
-  fabric_.run_for(22s);
-  EXPECT_FALSE(send(1, id_of(6), 2s));
-  EXPECT_TRUE(was_refused());
 }
 
 TEST_P(ServerIdsTest, AGateCorrectsAnIngressThatKnowsOfNoIds) {
@@ -203,14 +154,6 @@ TEST_P(QuicIdsTest, LongHeadersAndRandomConnectionIdsNameNobody) {
   EXPECT_TRUE(send(1, id_of(5), 100ms, 0xc0));
   EXPECT_TRUE(send(1, id_of(5) ^ uint64_t{1} << 50));
   EXPECT_TRUE(send(2, 0x1234'5678'9abc'def0));
-}
-
-TEST_P(QuicIdsTest, AClientChangesToAnotherServerOfTheSameHost) {
-  fabric_.agent(5)->set_backends({{}, {}});
-  for (const size_t rank : {0, 1}) {
-    EXPECT_TRUE(send(1, id_of(5, rank), 500ms));
-    EXPECT_EQ(fabric_.agent(5)->backend_of(flow_of(1)), rank);
-  }
 }
 
 TEST_P(QuicIdsTest, AnIdOpensNoFlowOnAPortThatAnotherBackendHasClaimed) {

@@ -6,8 +6,6 @@ gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST PROPERTIES LABELS sim)
 
 # Any change gives the seeds other runs, so each known issue has a bound: journal/bounded-known-issues.md.
 set(wrong_resets
-    --allow KnownIssueConsoles.TheLastMatchDrawsNoErrorOntoTheNext:2
-    --allow KnownIssueConsoles.ThatReturnToALostHostAreRefusedInTime:2
     --allow KnownIssueResets.AClientThatVisitsACutOffSiteTwiceGoesOn:2
     --allow KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn:1)
 add_test(NAME sim.quick_seeds COMMAND flowfabric simulate --seed 1 --runs 260 --jobs 2 ${wrong_resets}
@@ -19,8 +17,6 @@ add_test(NAME sim.seeds_without_shortcuts COMMAND flowfabric simulate --seed 1 -
 set_tests_properties(sim.seeds_without_shortcuts PROPERTIES LABELS sim)
 # About half of the quick seeds draw an optional setup, so these make up the usual one's share.
 add_test(NAME sim.more_seeds CONFIGURATIONS strict COMMAND flowfabric simulate --seed 261 --runs 260 --jobs 2
-    --allow KnownIssueConsoles.TheLastMatchDrawsNoErrorOntoTheNext:2
-    --allow KnownIssueConsoles.ThatReturnToALostHostAreRefusedInTime:2
     --allow KnownIssueResets.UdpFlowsOfAnIsolatedSiteGoOn:3
     --allow KnownIssueDeadlines.ASparseClientAcrossASplitIsResetInTime:2)
 has_strict_form(sim.more_seeds)

@@ -39,10 +39,6 @@ class LiveServices {
   std::optional<ServiceId> find(const Flow& flow) const { return in_force_.find(flow); }
   // The datagrams of some service name their servers.
   bool have_ids() const { return have_ids_; }
-  bool has_ids(const Flow& flow) const {
-    const std::optional<ServiceId> service = have_ids_ ? find(flow) : std::nullopt;
-    return service && settings_.services[*service].id_place.length != 0;
-  }
   // Those of the services and none, each once and the longest last.
   const std::vector<Duration>& graces() const { return graces_; }
   Duration grace_of(const Flow& flow) const {

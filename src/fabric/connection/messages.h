@@ -4,22 +4,6 @@
 
 #include "wire/fields.h"
 
-namespace ff {
-
-// The hosts that a UDP tuple has lately left. Many share each bit.
-struct FormerHosts {
-  static constexpr uint32_t kAny = 1U << 31;  // Earlier releases left a time in a hold's place for this.
-
-  static constexpr uint32_t bit_of(NodeId host) { return 1U << static_cast<uint32_t>(host) % 31; }
-  bool empty() const { return (bits & kAny) == 0; }
-  bool may_have(NodeId host) const { return !empty() && (bits & bit_of(host)) != 0; }
-  FormerHosts with(NodeId host) const { return {(empty() ? kAny : bits) | bit_of(host)}; }
-
-  uint32_t bits;
-};
-
-}  // namespace ff
-
 namespace ff::msg {
 
 struct Data {
@@ -39,9 +23,8 @@ struct Open {  // Asks the local home to run a round.
   uint64_t id;
   Flow flow;
   uint32_t isn;
-  bool persist;             // False: give up at the first conflict.
-  NodeId named{};           // The host that the datagram names, if any. No other may be chosen.
-  bool takes_over = false;  // The tuple is to leave its present server for that one.
+  bool persist;    // False: give up at the first conflict.
+  NodeId named{};  // The host that the datagram names, if any. No other may be chosen.
 };
 struct Chosen {
   uint64_t id;
@@ -143,7 +126,6 @@ struct Admit {
   DatagramName name;
   bool may_be_old;         // As in a Grant of its round.
   uint64_t waited_ms = 0;  // For the votes. The ballot does not show that, since two sites' clocks differ.
-  FormerHosts formers{};   // Empty unless its round takes the tuple over.
   MapStep step{};
 };
 struct Admitted {
@@ -154,18 +136,6 @@ struct Admitted {
 struct Rejected {  // The Admit's ballot or epoch was too low.
   Flow flow;
   Ballot floor;
-};
-struct Stranger {  // This datagram names another server than the hold's, whose client is silent.
-  HoldId hold;
-  Bytes packet;
-  DatagramName name;
-  FormerHosts formers;       // With the sender.
-  bool may_be_late = false;  // It must draw no error.
-};
-struct Left {  // The round with that ballot has taken the hold's tuple to another server.
-  Flow flow;
-  HoldId hold;
-  Ballot ballot;
 };
 struct Routed {
   Flow flow;

@@ -49,7 +49,7 @@ void Openings::on_syn(const Key& key, const Packet& syn, Time received) {
   const Answer answer = admission_.on_syn(key, syn.seq, received);
   Backlog backlog;
   if (has_room(key, answer) && backlog.keep(node_, budget_, syn.bytes, received)) {
-    begin(key, std::move(backlog), answer, true, {});
+    begin(key, std::move(backlog), answer, true);
   } else {
     admission_.turn_away_syn(key, answer, syn.bytes);
   }
@@ -114,21 +114,11 @@ void Openings::open_udp(const Key& key, Backlog backlog, bool looked_up, Time si
   const Time received = backlog.front().received;
   const bool repeated = backlog.packets().size() > 1 || admission_.was_turned_away(key);
   if (const Answer answer{0, received, received + kDeadline, repeated}; has_room(key, answer)) {
-    begin(key, std::move(backlog), answer, looked_up, {}).since = since;
+    begin(key, std::move(backlog), answer, looked_up).since = since;
   } else {
     failure.why = msg::Refusal::kBusy;
     turn_away_udp(key, std::move(backlog), failure);
   }
-}
-
-void Openings::take_over(const Key& key, Backlog backlog, const Takeover& takeover) {
-  cache_.erase(key, takeover.former);
-  for (; has(key) && !backlog.empty(); backlog.pop_front())
-    keep(key, backlog.front().bytes, backlog.front().received, backlog.front().name);
-  if (backlog.empty() || named_host(node_, backlog.front().bytes) == NodeId::kNone) return;
-  const Time received = backlog.front().received;
-  if (const Answer answer{0, received, received + kDeadline, /*repeated=*/true}; has_room(key, answer))
-    begin(key, std::move(backlog), answer, /*persist=*/true, takeover);
 }
 
 void Openings::turn_away_udp(const Key& key, Backlog backlog, const Failure& failure) {
@@ -154,13 +144,11 @@ bool Openings::keep(const Key& key, Bytes packet, Time received, DatagramName na
   return true;
 }
 
-Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer& answer, bool persist,
-                                   const Takeover& takeover) {
+Openings::Opening& Openings::begin(const Key& key, Backlog backlog, const Answer& answer, bool persist) {
   Opening& opening = openings_.add(key);
   opening.answer = answer;
   opening.backlog = std::move(backlog);
   opening.persist = persist;
-  opening.takeover = takeover;
   if (!admission_.has_line(key.flow, answer) && start(opening)) return opening;
   admission_.join_line(key.flow, answer, opening.id);
   openings_.schedule(opening, std::min(node_.now() + WaitingLine::kLongestWait, opening.deadline()));
@@ -219,8 +207,8 @@ void Openings::ask_for_round(Opening& opening, NodeId runner) {
   if (opening.voting.is_last && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
   const NodeId named =
       opening.key.flow.is_tcp() ? NodeId::kNone : named_host(node_, opening.backlog.front().bytes);
-  node_.transport.send(runner, msg::Open{opening.id, opening.key.flow, opening.answer.isn, opening.persist,
-                                         named, opening.takes_over()});
+  node_.transport.send(runner,
+                       msg::Open{opening.id, opening.key.flow, opening.answer.isn, opening.persist, named});
   await_round(opening, opening.answer.due);
 }
 
@@ -303,10 +291,10 @@ void Openings::admit(Opening& opening) {
       opening.admitted_to == NodeId::kNone)
     return openings_.schedule(opening, opening.answer.due);
   node_.transport.send(
-      *host, msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch, opening.backlog.front().bytes,
-                        opening.answer.repeated, opening.answer.proven, name_first(opening),
-                        chosen.may_be_old, to_ms(time_between(chosen.ballot, node_.clocks.ballot())),
-                        opening.takeover.formers, chosen.step});
+      *host,
+      msg::Admit{node_.self.id, opening.id, chosen.ballot, chosen.epoch, opening.backlog.front().bytes,
+                 opening.answer.repeated, opening.answer.proven, name_first(opening), chosen.may_be_old,
+                 to_ms(time_between(chosen.ballot, node_.clocks.ballot())), chosen.step});
   await_host(opening, *host);
 }
 
@@ -431,8 +419,6 @@ void Openings::on_admitted(uint64_t id, Route route) {
   } else if (key.flow.is_tcp() && cache_.lent().in_use() && admission_.syns_look_real()) {
     cache_.lent().lend(key.flow, route);
   }
-  if (const Route former = opening->takeover.former; opening->takes_over())
-    former_holds_.tell(former.host, msg::Left{key.flow, former.hold, opening->chosen.ballot});
   opening->backlog.pop_front();
   opening->backlog.tunnel(node_, route);
   end(*opening);
@@ -484,14 +470,6 @@ void Openings::on_confirmed(const Key& key) {
 }
 
 void Openings::fail(Opening& opening, msg::Refusal why) {
-  // A lookup would only find the former server. Unless the client must be refused, its next try begins anew.
-  if (opening.takes_over()) {
-    if (!opening.takeover.may_be_late && why != msg::Refusal::kTimeout && why != msg::Refusal::kConflict &&
-        why != msg::Refusal::kBusy)
-      node_.notifier.refuse(opening.key.flow, 0, why);
-    opening.backlog.drop(node_, Counter::kDropNoRoute);
-    return end(opening);
-  }
   const bool got_no_turn = opening.is_queued() || opening.place != Place::kAssumed;
   // A round that began late, or among others that must wait, has run out of time for the same reason.
   const bool crowded = node_.load.lately_behind() || admission_.has_line(opening.key.flow, {}) ||
@@ -516,7 +494,6 @@ Time Openings::tick() {
   admission_.tick();
   answers_.tick();
   slow_runners_.tick();
-  former_holds_.tick();
   left_.tick(node_.now());
   const Time starts_due =
       std::min({challenge_some(), start_some(), check_last_tries(), second_copies_.tick()});
@@ -524,13 +501,12 @@ Time Openings::tick() {
 }
 
 void Openings::serialize(Archive& archive) {
-  archive(admission_, answers_, second_copies_, former_holds_);
+  archive(admission_, answers_, second_copies_);
   openings_.serialize(archive, [&](Opening& opening) {
     opening.backlog.serialize(archive, budget_);
     archive(opening.stage, opening.place, opening.persist, opening.resent, opening.reused, opening.rounds,
             opening.admits, opening.voting, opening.admitted_to, opening.offered_to, opening.offered_at,
-            opening.chosen, opening.answer, opening.since, opening.started, opening.pass_at,
-            opening.takeover);
+            opening.chosen, opening.answer, opening.since, opening.started, opening.pass_at);
   });
 }
 

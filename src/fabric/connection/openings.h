@@ -6,7 +6,6 @@
 #include <functional>
 
 #include "fabric/admission/admission_control.h"
-#include "fabric/connection/former_holds.h"
 #include "fabric/connection/home.h"
 #include "fabric/connection/parts.h"
 #include "fabric/connection/slow_runners.h"
@@ -43,13 +42,6 @@ class Openings {
   void open_udp(const Key& key, Backlog backlog, bool looked_up, Time since);
   bool has(const Key& key) const { return openings_.find(key) != nullptr; }
   // Keeps a UDP packet if its flow is being opened.
-  struct Takeover {
-    Route former{};
-    FormerHosts formers{};  // Empty in an opening that is none.
-    bool may_be_late = false;
-  };
-  // Rule 13. Moves a UDP tuple to the server that the first of these datagrams names.
-  void take_over(const Key& key, Backlog backlog, const Takeover& takeover);
   bool keep(const Key& key, Bytes packet, Time received, DatagramName name);
   // Keeps a TCP packet that follows a SYN whose host is about to answer.
   bool keep_after_syn(const Key& key, const Packet& packet, Time received);
@@ -105,7 +97,6 @@ class Openings {
     NodeId admitted_to = NodeId::kNone;
     NodeId offered_to = NodeId::kNone;
     Ballot offered_at{};
-    Takeover takeover;
     msg::Chosen chosen{};
     Backlog backlog;
     Answer answer;
@@ -113,7 +104,6 @@ class Openings {
     Time started{};
     Time pass_at = Time::max();  // The first packet then goes to another site too.
 
-    bool takes_over() const { return !takeover.formers.empty(); }
     bool is_queued() const { return stage == Stage::kQueued; }
     bool is_voting() const { return stage == Stage::kVoting; }
     bool has_won() const { return stage == Stage::kAdmitting; }
@@ -130,8 +120,7 @@ class Openings {
   bool leave_for_repeat(Opening& opening);
   bool has_room(const Key& key, const Answer& answer);
   void turn_away_udp(const Key& key, Backlog backlog, const Failure& failure);
-  Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist,
-                 const Takeover& takeover);
+  Opening& begin(const Key& key, Backlog backlog, const Answer& answer, bool persist);
   void note_repeat(Opening& opening);
   bool start(Opening& opening);
   Time start_some();
@@ -165,7 +154,6 @@ class Openings {
   };
   std::deque<LastTry> last_tries_;
   FirstTries left_;
-  FormerHolds former_holds_{node_, node_.transport};
   SlowRunners slow_runners_{node_};
   AnswerTimer answers_;
   AdmissionControl admission_;

@@ -88,7 +88,7 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
     node_.transport.send(ingress, msg::Refused{open.id, why});
   };
   if (rounds_.size() >= kMaxRounds) return refuse_now(msg::Refusal::kBusy);
-  const NodeId voted = open.takes_over ? NodeId::kNone : voted_host(key);
+  const NodeId voted = voted_host(key);
   if (voted == NodeId::kNone && home_.votes().full(key.flow.protocol))
     return refuse_now(msg::Refusal::kTableFull);
   if (node_.rules.blocks(key.flow)) return refuse_now(msg::Refusal::kBlocked);
@@ -197,8 +197,7 @@ void Rounds::begin(Round& round, NodeId host, EtcdRevision claims) {
   overdue_sites_.on_proposed(round.panel.voters);
   round.granted = round.denied = round.full = round.objected = {};
   round.rival = NodeId::kNone;
-  round.overrides = round.request.takes_over && host == round.request.named;  // Rule 13.
-  round.may_be_old = round.host_was_silent = false;
+  round.overrides = round.may_be_old = round.host_was_silent = false;
   round.patience = patience_for(home_.seats().panel_round_trip(round.key.shard));
   name_collector(round);
   propose(round);
@@ -209,8 +208,7 @@ void Rounds::name_collector(Round& round) {
   round.collectors = {};
   if (round.other_shard != round.key.shard) return;
   const Peer* host = node_.peers.find(round.host);
-  if (host == nullptr || host->info.site == node_.self.site || !node_.settings.takes(Shortcut::kOffers) ||
-      round.request.takes_over)
+  if (host == nullptr || host->info.site == node_.self.site || !node_.settings.takes(Shortcut::kOffers))
     return;
   const Peer* home = node_.peers.find(home_.seats().holder(round.key.shard, host->info.site));
   if (home == nullptr || !node_.peers.alive(*home)) return;
@@ -238,7 +236,7 @@ msg::Propose Rounds::proposal_of(const Round& round) const {
 }
 
 void Rounds::propose(Round& round) {
-  invariant(!round.overrides || round.request.takes_over || round.granted.size() >= round.panel.witnesses(),
+  invariant(!round.overrides || round.granted.size() >= round.panel.witnesses(),
             "the witnesses allow an override");
   home_.seats().send(round.key.shard, proposal_of(round), round.granted | ~round.panel.voters);
   round.host_was_silent |= !node_.peers.alive(round.host);

@@ -46,7 +46,7 @@ bool is_spent(const msg::Admit& admit, const Hold& hold, const Packet& packet, b
 }  // namespace
 
 GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
-                             GateDelivery& delivery, GateExpiry& expiry)
+                             GateDelivery& delivery)
     : node_(parts.node),
       ports_(parts.ports),
       table_(parts.table),
@@ -56,7 +56,6 @@ GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const
       view_(view),
       listing_(listing),
       delivery_(delivery),
-      expiry_(expiry),
       backends_(parts.backends) {}
 
 void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
@@ -68,8 +67,6 @@ void GateAdmission::on_admit(const msg::Admit& admit, const Packet& packet) {
     return node_.transport.send(admit.ingress, msg::Rejected{key.flow, ballot_floor(node_.clocks)});
   }
   Hold* hold = table_.find(key);
-  // Rule 13. It gets a new hold even so, since the old one may be about to be told that its tuple has left.
-  if (!admit.formers.empty() && hold != nullptr && !has_come_before(admit, *hold)) hold = nullptr;
   if (turns_away(admit, key, packet, hold)) return;
   if (hold != nullptr) lent_.take_back(*hold);
   const bool is_new = hold == nullptr;
@@ -108,17 +105,12 @@ void GateAdmission::announce_udp_flow(const msg::Admit& admit, const Hold& hold)
   homes_.announce(hold);
 }
 
-bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet, Hold* hold) {
+bool GateAdmission::turns_away(const msg::Admit& admit, const Key& key, const Packet& packet,
+                               const Hold* hold) {
   const bool is_blocked = node_.rules.blocks(key.flow);
-  if (is_blocked || limits_.refuses(packet, hold)) {
-    refuse(admit, key, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited);
-    return true;
-  }
-  if (hold == nullptr || !node_.services.have_ids() ||
-      !delivery_.keeps_out(*hold, admit.ingress, packet, admit.name))
-    return false;
-  hold->on_lookup(to_seconds(node_.now()));
-  node_.transport.send(admit.ingress, msg::Admitted{admit.id, key.flow, hold->id});
+  if (!is_blocked && !limits_.refuses(packet, hold))
+    return hold != nullptr && delivery_.turns_away_stranger(*hold, packet);
+  refuse(admit, key, is_blocked ? msg::Refusal::kBlocked : msg::Refusal::kLimited);
   return true;
 }
 
@@ -214,8 +206,6 @@ Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const P
   if (is_unclaimed) backend.reset();
   const std::optional<ServerNumber> server = backend ? ports_.choose_server(key.flow) : std::nullopt;
   if (!server) backend.reset();
-  if (Hold* former = !admit.formers.empty() && backend && has_storage() ? table_.find(key) : nullptr)
-    expiry_.give_away(*former);
   Hold* hold = backend && server && has_storage()
                    ? table_.add(key, *backend, to_seconds(node_.now() + kLinger + kMargin), *server)
                    : nullptr;
@@ -229,7 +219,6 @@ Hold* GateAdmission::begin_hold(const msg::Admit& admit, const Key& key, const P
                           : msg::Refusal::kNoBackend);
     return nullptr;
   }
-  if (!key.flow.is_tcp()) hold->udp.former_hosts = admit.formers;
   if (!key.flow.is_tcp()) node_.counters.add(Counter::kOpened);
   return hold;
 }

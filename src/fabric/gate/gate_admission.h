@@ -12,7 +12,7 @@ namespace ff {
 class GateAdmission {
  public:
   GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
-                GateDelivery& delivery, GateExpiry& expiry);
+                GateDelivery& delivery);
 
   void on_admit(const msg::Admit& admit, const Packet& packet);
 
@@ -22,7 +22,7 @@ class GateAdmission {
 
  private:
   // For a block, a limit, or another server's id. `hold` may be null.
-  bool turns_away(const msg::Admit& admit, const Key& key, const Packet& packet, Hold* hold);
+  bool turns_away(const msg::Admit& admit, const Key& key, const Packet& packet, const Hold* hold);
   // If not, whoever must know has been told.
   bool finds_place(const msg::Admit& admit, const Key& key);
   bool may_be_refused(const msg::Admit& admit, const Key& key);
@@ -46,7 +46,6 @@ class GateAdmission {
   const HostView& view_;
   const GateListing& listing_;
   GateDelivery& delivery_;
-  GateExpiry& expiry_;
   Backends& backends_;
   GateLimits limits_{node_, table_, backends_};
   // Hashes of recent Admits. Ids are given in order, so the first is a ring, which stays in the cache.

@@ -37,8 +37,7 @@ GateDelivery::GateDelivery(const GateParts& parts, GateExpiry& expiry)
   lent_.open_holds_with(std::bind_front(&GateDelivery::open_as_answered, this));
 }
 
-void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming,
-                        DatagramName name) {
+void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming) {
   const Packet& packet = coming.packet;
   if (!packet.has_tuple() || packet.is_syn()) return node_.counters.add(Counter::kDropMalformed);
   Hold* hold = coming_.hold_of(coming);
@@ -51,9 +50,7 @@ void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets:
   }
   HoldGuard guard(lent_, *hold);
   if (node_.rules.blocks(hold->flow)) return node_.counters.add(Counter::kDropBlocked);
-  if (node_.services.have_ids() && keeps_out(*hold, from.id, packet, name)) return;
-  // A copy that is not delivered must not stand in the next copy's way.
-  if (name && !delivered_.add(node_.hasher.key(hold->flow), name)) return;
+  if (node_.services.have_ids() && turns_away_stranger(*hold, packet)) return;
   const bool was_connecting = hold->connecting();
   if (hold->lagging) catch_up_if_opened(*hold, packet, Direction::kToServer);
   const bool belongs = follow_client(from.id, *hold, packet, node_.now());
@@ -129,19 +126,10 @@ void GateDelivery::on_news(const HoldNews& news) {
   homes_.announce_close(*hold);
 }
 
-bool GateDelivery::keeps_out(Hold& hold, NodeId from, const Packet& packet, DatagramName name) {
-  const Names names = whom_it_names(node_, backends_, hold.backend, packet);
-  const Seconds now = to_seconds(node_.now());
-  if (names == Names::kItsServer || (names == Names::kNobody && !hold.is_on_probation(now))) {
-    strangers_.on_own_client(hold);
-    return false;
-  }
-  if (names == Names::kNobody || !checksums_hold(packet)) {
-    node_.counters.add(Counter::kDropNoRoute);
-  } else {
-    lent_.take_back(hold);
-    strangers_.take(hold, from, named_host(node_, packet.bytes), packet.bytes, name);
-  }
+bool GateDelivery::turns_away_stranger(const Hold& hold, const Packet& packet) {
+  if (!names_another_server(node_, backends_, hold.backend, packet)) return false;
+  node_.notifier.hear(packet);
+  if (checksums_hold(packet)) node_.notifier.refuse(hold.flow, 0, Counter::kRefusedConflict);
   return true;
 }
 
@@ -180,6 +168,14 @@ void GateDelivery::deliver(Hold& hold, const Packet& packet) {
   mended_.assign(packet.bytes.begin(), packet.bytes.end());
   clamp_mss(mended_, node_.transport.largest_packet());
   ports_.send_to_server(hold.backend, mended_);
+}
+
+// A copy that has come by a stale route is not delivered, and so must not stand in the next copy's way.
+void GateDelivery::on_named_data(Peer& from, const msg::NamedData& data) {
+  const ComingPackets::Coming& coming = coming_.take(data.packet, Direction::kToServer);
+  const Hold* hold = coming_.hold_of(coming);
+  if (hold == nullptr || hold->id != data.hold || delivered_.add(node_.hasher.key(hold->flow), data.name))
+    take(from.info, data.hold, coming);
 }
 
 // It may have been sent by anybody who has seen the flow, so it does not show that the forwarder lives.
@@ -262,7 +258,6 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   if (was_open && !hold.open() && reply.has(tcp::kRst))
     node_.notifier.note_ended(hold.flow, Counter::kEndedServerReset);
   if (was_open && hold.finished()) homes_.announce_close(hold);
-  if (strangers_.wait_at(hold)) return true;
   // Forged SYNs must not fill the kernel's table.
   if (!reply.has(tcp::kSyn) || table_.unconfirmed(hold.flow) < kFewHandshakes + table_.size() / 16)
     guard.offer();

@@ -5,7 +5,6 @@
 #include "fabric/gate/coming_packets.h"
 #include "fabric/gate/delivered_names.h"
 #include "fabric/gate/gate_expiry.h"
-#include "fabric/gate/strangers.h"
 #include "fabric/offload/traffic_meter.h"
 
 namespace ff {
@@ -17,26 +16,23 @@ class GateDelivery {
   void on_data(Peer& from, const msg::Data& data) {
     take(from.info, data.hold, coming_.take(data.packet, Direction::kToServer));
   }
-  void on_named_data(Peer& from, const msg::NamedData& data) {
-    take(from.info, data.hold, coming_.take(data.packet, Direction::kToServer), data.name);
-  }
+  void on_named_data(Peer& from, const msg::NamedData& data);
   // A datagram from a forwarder's kernel that this host's has left to us.
   void on_tunnelled(Bytes datagram);
   void on_ports_used(Peer& from, const msg::PortsUsed& used);
   void on_server_packet(MutableBytes bytes);
   void on_news(const HoldNews& news);
-  // Rule 13. True if the packet is not for the hold's server, and has been dealt with.
-  bool keeps_out(Hold& hold, NodeId from, const Packet& packet, DatagramName name);
+  // True if the packet names another server than the hold's. Its client has been refused then.
+  bool turns_away_stranger(const Hold& hold, const Packet& packet);
   // The hold has taken the packet.
   void deliver(Hold& hold, const Packet& packet);
 
   ComingPackets& coming() { return coming_; }
   TrafficMeter& meter() { return meter_; }
-  Strangers& strangers() { return strangers_; }
   DeliveredNames& delivered() { return delivered_; }
 
  private:
-  void take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming, DatagramName name = {});
+  void take(const NodeInfo& from, HoldId route, const ComingPackets::Coming& coming);
   // False if the packet, which has come `at` that time, is of no connection that the hold has had.
   bool follow_client(NodeId from, Hold& hold, const Packet& packet, Time at);
   // The kernel has passed its handshake's last ACK.
@@ -58,7 +54,6 @@ class GateDelivery {
   GateExpiry& expiry_;
   ComingPackets coming_{node_.hasher, table_};
   DeliveredNames delivered_{node_};
-  Strangers strangers_{node_.self.id, node_.clocks, node_.transport, node_.counters};
   TrafficMeter meter_{node_, lent_.in_use() ? ports_.kernel_holds()->traffic : nullptr};
   std::vector<uint8_t> mended_;
   IpAddress stranger_;  // Who is getting the fragments of a datagram that has no hold.

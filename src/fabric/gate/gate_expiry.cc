@@ -245,13 +245,6 @@ void GateExpiry::let_go_early(Hold& hold) {
   let_go(hold);
 }
 
-void GateExpiry::give_away(Hold& hold) {
-  const Key key = node_.hasher.key(hold.flow);
-  closed_[static_cast<uint32_t>(hold.id)] = hold.id;
-  erase(key, hold);
-  homes_.release_later(key);
-}
-
 // Rule 5: while a copy of the SYN may still come, a blank hold keeps the tuple at its server. It disowns the
 // client's other packets, so a client that has missed its RST gets another.
 void GateExpiry::abort(Hold& hold) {

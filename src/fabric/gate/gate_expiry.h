@@ -30,8 +30,6 @@ class GateExpiry {
   void end_dropped(bool host_is_in_order);
   // Resets the server's end of a TCP connection, and gives up the hold.
   void abort(Hold& hold);
-  // Rule 13. A newer hold has its UDP tuple, here or at another host.
-  void give_away(Hold& hold);
   // Resets both ends of every connection.
   void abort_all();
   // Whether that hold has lately ended while its route was in use. The packets that come by it are no strays.

@@ -18,8 +18,6 @@ class GateListing {
       : node_(node), table_(table), lent_(lent), deposits_(deposits), kept_votes_(kept_votes) {}
 
   void on_query(Peer& from, const msg::Query& query);
-  // Makes the tuple's rounds so far too old. False if there is no room for that.
-  bool yield(const Flow& flow) { return yields_.add(flow) != Ballot::kNone; }
   void on_yield(Peer& from, const msg::Yield& yield);
   void on_copy(Peer& from, const msg::Copy& copy);
 

@@ -35,9 +35,10 @@ bool is_short_of_time(const Node& node, const Case& open_case) {
 // named that round's host.
 void note_own_host(const Node& node, Case& open_case) {
   if (!node.services.have_ids() || !open_case.attempt || open_case.own_host != NodeId::kNone) return;
+  const std::optional<ServiceId> service = node.services.find(open_case.key.flow);
   if (!open_case.backlog.empty()) {
     open_case.own_host = named_host(node, open_case.backlog.front().bytes);
-  } else if (open_case.attempt->failure && node.services.has_ids(open_case.key.flow)) {
+  } else if (open_case.attempt->failure && service && node.settings.services[*service].id_place.length != 0) {
     open_case.own_host = open_case.likeliest().host;
   }
 }
@@ -88,7 +89,6 @@ void Decider::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
   if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
     return cases_.close(open_case, Counter::kDropNoRoute);
-  if (leaves_silent_host(open_case)) return;
   note_own_host(node_, open_case);
   const bool moved = has_moved(node_, open_case);
   if (open_case.observe(node_, seats_) && (moved || is_short_of_time(node_, open_case))) {
@@ -134,32 +134,6 @@ void Decider::advance(Case& open_case) {
   wait(open_case, decision.again_in);
 }
 
-// Rule 13. No gate can say that the client has changed servers. Returns whether it has closed the case.
-bool Decider::leaves_silent_host(Case& open_case) {
-  if (!node_.services.have_ids()) return false;
-  const Candidates candidates = open_case.candidates(node_);
-  if (open_case.backlog.empty() || !node_.peers.has_quorum() || candidates == Candidates::kNone ||
-      candidates == Candidates::kAlive)
-    return false;
-  const NodeId named = named_host(node_, open_case.backlog.packets().back().bytes);
-  if (named == NodeId::kNone || !node_.peers.alive(named)) return false;
-  // Unless that host's clients are lost anyway, its own must have been silent for as long as a gate waits.
-  const std::span<const Backlog::Kept> kept = open_case.backlog.packets();
-  size_t earlier = kept.size() - 1;
-  while (earlier > 0 && named_host(node_, kept[earlier - 1].bytes) == named) --earlier;
-  const Key key = open_case.key;
-  const Route former = open_case.likeliest();
-  const bool is_lost = candidates == Candidates::kDead && ff::spared_for(node_, key.flow, former.host) == 0s;
-  if (!is_lost && node_.now() - kept[earlier].received < kStrangerWaits) return false;
-  Backlog backlog = std::move(open_case.backlog);
-  for (; earlier > 0; --earlier) backlog.pop_front();
-  backlog.drop_expired(node_);
-  cases_.erase(open_case);
-  openings_.take_over(key, std::move(backlog),
-                      {former, FormerHosts{}.with(former.host), /*may_be_late=*/true});
-  return true;
-}
-
 Facts Decider::facts_of(const Case& open_case) const {
   const Time now = node_.now();
   Facts facts = open_case.facts(node_);
@@ -179,8 +153,6 @@ Facts Decider::facts_of(const Case& open_case) const {
   if (open_case.stay.begun()) facts.presence = open_case.stay.presence(now);
   facts.backlog = kEndingTakes * static_cast<int64_t>(cases_.size());
   if (open_case.probed_at) facts.since_probe = now - *open_case.probed_at;
-  // Rule 13. A dead host's votes do not keep such a tuple closed, so its error needs a bar.
-  if (!facts.tcp && facts.quorum_in_sight && node_.services.has_ids(open_case.key.flow)) facts.tied = false;
   if (node_.services.graces().size() > 1) facts.spared_for = spared_for(open_case, facts);
   return facts;
 }

@@ -41,7 +41,6 @@ class Decider {
  private:
   Facts facts_of(const Case& open_case) const;
   Duration spared_for(const Case& open_case, const Facts& facts) const;
-  bool leaves_silent_host(Case& open_case);
   bool needs_hosts(const Case& open_case) const;
   void do_without_homes(Case& open_case);
   void wait(Case& open_case, Duration at_most);

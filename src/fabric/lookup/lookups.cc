@@ -1,7 +1,6 @@
 #include "fabric/lookup/lookups.h"
 
 #include "fabric/connection/moved_packets.h"
-#include "fabric/placement/named_servers.h"
 
 namespace ff {
 namespace {
@@ -95,9 +94,7 @@ void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time
 
 void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time received, Route route,
                                 DatagramName name) {
-  const NodeId named = named_host(node_, packet.bytes);
-  const bool may_leave = named != NodeId::kNone && (named != route.host || cases_.find(key) != nullptr);
-  if (!may_leave && is_in_grace(node_, key.flow, route.host)) {
+  if (is_in_grace(node_, key.flow, route.host)) {
     node_.counters.add(Counter::kTunnelled);
     return node_.tunnel(route, packet.bytes, name);
   }
@@ -113,7 +110,7 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     node_.counters.add(Counter::kTunnelled);
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
   }
-  if (packet.kind == PacketKind::kUdp && !may_leave && node_.peers.may_be_hitch(route.host) &&
+  if (packet.kind == PacketKind::kUdp && node_.peers.may_be_hitch(route.host) &&
       cases_.find(key.flow) == nullptr) {
     node_.counters.add(Counter::kTunnelled);
     return node_.tunnel(route, packet.bytes, name);

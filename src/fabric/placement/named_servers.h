@@ -8,9 +8,6 @@
 
 namespace ff {
 
-// A datagram that names another server than its flow's waits so long. A client that plays sends more often.
-constexpr Duration kStrangerWaits = 300ms;
-
 inline std::optional<NamedServer> named_server(const Knowledge& node, const Packet& packet) {
   const std::optional<ServiceId> service =
       node.services.have_ids() ? node.services.admitting(packet.flow) : std::nullopt;
@@ -24,18 +21,15 @@ inline NodeId named_host(const Knowledge& node, Bytes packet) {
   return named_server(node, parse_packet(packet, Direction::kToServer)).value_or(NamedServer{}).host;
 }
 
-enum class Names : uint8_t { kNobody, kItsServer, kAnother };
-
-// Of a packet that has come to a hold of that backend's.
-inline Names whom_it_names(const Knowledge& node, const Backends& backends, uint16_t backend,
-                           const Packet& packet) {
-  if (backend >= backends.count()) return Names::kNobody;
+// A NAT may give a phone a tuple that another client has just left.
+inline bool names_another_server(const Knowledge& node, const Backends& backends, uint16_t backend,
+                                 const Packet& packet) {
+  if (!node.services.have_ids() || backend >= backends.count()) return false;
   const std::optional<ServiceId> service = node.services.find(packet.flow);
   const IdPlace place = service ? node.settings.services[*service].id_place : IdPlace{};
   const std::optional<NamedServer> server = seemingly_named(place, packet);
-  if (server == NamedServer{node.self.id, static_cast<uint8_t>(backends.rank_of(backend))})
-    return Names::kItsServer;
-  return server && named_server(node.settings, place, packet) ? Names::kAnother : Names::kNobody;
+  if (!server || (server->host == node.self.id && server->rank == backends.rank_of(backend))) return false;
+  return named_server(node.settings, place, packet).has_value();
 }
 
 }  // namespace ff

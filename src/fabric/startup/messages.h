@@ -9,7 +9,7 @@ namespace ff::msg {
 // It opens no connection.
 using AboutOpenings = mp_list<Admitted, Chosen, Claimed, Confirmed, Deny, GetNetworks, Grant, Networks,
                               NoPlace, Offer, Open, Owed, Ping, Place, Placed, Pong, Proposed, Proof, Refused,
-                              Rejected, Resident, Reused, Settle, Settled, Stamp, Stranger, Vouch, Yielded>;
+                              Rejected, Resident, Reused, Settle, Settled, Stamp, Vouch, Yielded>;
 // It has no seat.
 using AboutVotes = mp_list<Behind, Bequest, Config, Copy, DepositKept, Finished, HalfOpen, LastHold, Propose,
                            Record, Release, Routed, SoleCopy, Told, Votes>;

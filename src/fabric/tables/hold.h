@@ -37,7 +37,7 @@ struct UdpHold {
   uint32_t sockets_user;
   Seconds replied_at;  // Zero until its server has sent a datagram.
   uint32_t errors;     // Since the port closed.
-  FormerHosts former_hosts;
+  uint32_t unused;
   Seconds last_error_at;
   Seconds first_heard_at;  // Zero until the gate's sweep has met it.
 };
@@ -168,13 +168,6 @@ struct Hold {
   bool is_quiet_udp() const { return !flow.is_tcp() && udp_flags.is_quiet; }
   bool has_lost_server() const { return !flow.is_tcp() && udp_flags.has_lost_server; }
   void lose_server() { udp_flags.has_lost_server = udp_flags.owes_error = true; }
-  // A datagram of its tuple's last flow may still come.
-  bool is_young_udp(Seconds now) const {
-    return !flow.is_tcp() &&
-           (udp.first_heard_at == Seconds{} || now <= udp.first_heard_at + kAfterLastPacket);
-  }
-  // Rule 13. It takes only the datagrams that name its server.
-  bool is_on_probation(Seconds now) const { return is_young_udp(now) && !udp.former_hosts.empty(); }
   bool is_at_closed_port() const { return !flow.is_tcp() && state == State::kAtClosedPort; }
 
   bool open() const { return state == State::kOpen; }
