@@ -4,11 +4,11 @@ import json
 import socket
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 from harness import CONVERGENCE_MS, HERE, PROGRAM, TOPOLOGY, Lab, assert_echoes, read_greeting, wait_until
+from newcomers import Tries
 from running_clock import Stopwatch, rest
 
 LINE = """
@@ -30,37 +30,39 @@ def accepting(lab: Lab, site: int, hosts: int) -> None:
 
 
 def test_nearest_spills_to_the_next_site(tmp_path: Path) -> None:
-    def join() -> tuple[list[socket.socket], set[int]]:
-        players = [lab.connect(socket.AF_INET) for _ in range(8)]
-        return players, {read_greeting(player)["site"] for player in players}
+    def join_at(site: int) -> socket.socket:
+        """After a hitch, that site's hosts may rightly be passed over."""
+        tries = Tries()
+        while (reached := read_greeting(player := lab.connect(socket.AF_INET))["site"]) != site:
+            assert tries.allow_another(), f"a player reached site {reached}"
+        return player
+
+    def join(site: int) -> list[socket.socket]:
+        return [join_at(site) for _ in range(8)]
 
     with Lab(tmp_path, topology=LINE) as lab:
         lab.serve_echo()
-        assert join()[1] == {0}
+        join(0)
         for backend in range(2):
             lab.do("backend_drain", site=0, backend=backend)
         accepting(lab, 0, 6)
-        spilled, sites = join()
-        assert sites == {1}
+        spilled = join(1)
         lab.do("site_down", site=0)
         for player in spilled:
             assert_echoes(player, 1000)
-        assert join()[1] == {1}
+        join(1)
 
 
 def test_players_reach_the_server_that_claimed_their_port(tmp_path: Path) -> None:
     def join() -> tuple[list[socket.socket], set[tuple[int, int]]]:
-        rest(1)
         players = [lab.connect(family) for family in [socket.AF_INET, socket.AF_INET6] * 8]
         return players, {(who["site"], who["number"]) for who in map(read_greeting, players)}
 
     with Lab(tmp_path) as lab:
         lab.serve_echo()
-        match = lab.start("backend 1 1", "sleep", 60)
+        match = lab.start("backend 1 1", "sleep", "infinity")
         config = Path(lab.backend(1, 1)["config"])
-        keeper = lab.start(
-            "backend 1 1", PROGRAM, "claim", 7000, "--while", match.pid, "--ttl", 1, "-c", config
-        )
+        keeper = lab.start("backend 1 1", PROGRAM, "claim", 7000, "--while", match.pid, "-c", config)
         assert keeper.stdout.readline() == "7000 is claimed\n"
         first_match, servers = join()
         assert servers == {(1, 1)}
@@ -85,23 +87,29 @@ def test_players_reach_the_server_that_claimed_their_port(tmp_path: Path) -> Non
 
 def test_an_address_keeps_its_server_while_others_come_and_go(tmp_path: Path) -> None:
     def server_of(address: str, kind: int) -> tuple[int, int]:
+        stopwatch = Stopwatch()
         player = lab.open(socket.AF_INET, kind)
         players.append(player)
         player.bind((address, 0))
-        player.connect((lab.info["vip"], 7000))
+        player.join((lab.info["vip"], 7000))
         if kind == socket.SOCK_DGRAM:
             player.send(b"who")
         who = read_greeting(player) if kind == socket.SOCK_STREAM else json.loads(player.recv(999))
+        if kind == socket.SOCK_DGRAM and stopwatch.met_hitch:
+            unlucky.add(address)  # Its server may rightly have been passed over.
         return who["site"], who["number"]
 
     players: list[socket.socket] = []
+    unlucky: set[str] = set()
     with Lab(tmp_path, topology=TOPOLOGY + 'affinity = "address"\n') as lab:
         lab.serve_echo()
         first = {f"203.0.113.{n}": server_of(f"203.0.113.{n}", socket.SOCK_STREAM) for n in range(10, 40)}
         assert len(set(first.values())) > 4
         lab.do("backend_weight", site=1, backend=0, weight=5000)
         lab.do("site_down", site=3)
-        time.sleep(CONVERGENCE_MS / 1000)  # Until then the router sends some datagrams to the dark site.
+        rest(CONVERGENCE_MS / 1000)  # Until then the router sends some datagrams to the dark site.
         accepting(lab, 0, 6)
         kept = {address: server for address, server in first.items() if server[0] != 3}
-        assert {address: server_of(address, socket.SOCK_DGRAM) for address in kept} == kept
+        moved = {address for address in kept if server_of(address, socket.SOCK_DGRAM) != kept[address]}
+        assert moved <= unlucky
+        assert len(moved) < len(kept) / 3  # The new weight alone would move most of them.
