@@ -107,13 +107,15 @@ class Stopwatch:
 
 
 def turns(seconds: float, every_s: float) -> Iterator[None]:
-    """For so much running time. Only one aftermath is added, since the hitches may never end."""
-    stopwatch, before_s = Stopwatch(), aftermaths_s.value
-    while stopwatch.running_s + max(aftermaths_s.value - before_s - AFTERMATH_S, 0) < seconds:
+    """For so much running time."""
+    stopwatch = Stopwatch()
+    while stopwatch.running_s < seconds:
         yield
         time.sleep(every_s)
 
 
 def rest(seconds: float) -> None:
-    for _ in turns(seconds, 0.01):
-        pass
+    """In running time too, but only one aftermath is added, since the hitches may never end."""
+    stopwatch, before_s = Stopwatch(), aftermaths_s.value
+    while stopwatch.running_s + max(aftermaths_s.value - before_s - AFTERMATH_S, 0) < seconds:
+        time.sleep(0.01)

@@ -26,7 +26,7 @@ def test_a_lost_servers_tuples_open_again_after_the_stated_time_out(tmp_path: Pa
         first = {}
         for family in [socket.AF_INET, socket.AF_INET6] * 40:
             console = lab.open(family, socket.SOCK_DGRAM)
-            console.connect((lab.vips[family], ECHO_PORT))
+            console.join((lab.vips[family], ECHO_PORT))
             first[console] = site_serving(console)
         lost = [console for console, site in first.items() if site == LOST]
         assert lost

@@ -89,7 +89,7 @@ def test_flows_go_on_after_a_rest_with_keepalives(lab):
 def test_a_player_on_a_low_port_is_answered_from_the_anycast_address(lab, family, port):
     with lab.open(family, UDP) as udp:
         udp.bind(("", port))
-        udp.connect((lab.vips[family], ECHO_PORT))
+        udp.join((lab.vips[family], ECHO_PORT))
         assert exchange(udp, b"low") == b"low"
 
 
@@ -453,12 +453,12 @@ def test_so_can_one_whose_client_has_a_second_connection_from_its_port(lab: Lab)
         for client in (tcp, second):
             client.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             client.bind(("", 19_000))
-        tcp.connect((lab.vips[V4], OWN_PORT))
+        tcp.join((lab.vips[V4], OWN_PORT))
         with listener.accept()[0] as server:
             server.send(b"hello")
             assert tcp.recv(100) == b"hello"
             let_nodes_look()
-            second.connect((lab.vips[V4], PORTS["container"]))
+            second.join((lab.vips[V4], PORTS["container"]))
             read_greeting(second)
             expect_state_after_a_flush(lab, tcp, server)
 

@@ -10,6 +10,7 @@ from socket import AF_INET, AF_INET6, SOCK_DGRAM
 import pytest
 from containers import start_container
 from harness import Lab, let_nodes_look, read_greeting, readable
+from newcomers import Tries
 from one_host import (
     HOST,
     SilenceError,
@@ -53,9 +54,14 @@ def refused_unanswered(lab: Lab) -> int:
 def test_a_port_that_a_game_host_drops_costs_only_its_own_clients(lab: Lab, family: int) -> None:
     before = refused_unanswered(lab)
     with firewall(lab, HOST, "input", "tcp dport 7022 drop"):
-        for port in (7023, 7022):  # The host itself refuses the first, which is closed.
+        with pytest.raises(ConnectionRefusedError):
+            lab.knock(family, port=7023)  # The host itself refuses this one, which is closed.
+        tries = Tries()
+        while True:
             with pytest.raises(ConnectionRefusedError):
-                lab.knock(family, port=port)
+                lab.knock(family, port=7022)
+            if refused_unanswered(lab) > before or not tries.allow_another():  # A forwarder may have refused.
+                break
         assert_served(lab)
     assert refused_unanswered(lab) == before + 1
 

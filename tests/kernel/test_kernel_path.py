@@ -190,7 +190,7 @@ def test_so_does_that_of_a_connection_which_the_table_takes_for_unused(lab: Lab)
         wait_until(lambda: lab.status(lab.info["forwarders"][0])["hosts_accepting"] == 1, "the host is open")
         clients, servers = [stack.enter_context(lab.open(V4)) for _ in range(20)], []
         for client in clients:
-            client.connect((lab.vips[V4], 7102))
+            client.join((lab.vips[V4], 7102))
             client.send(b"login")
             servers.append(listener.accept()[0])
             servers[-1].recv(1)  # Not all, so that the close is a RST.

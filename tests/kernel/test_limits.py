@@ -22,6 +22,8 @@ from harness import (
     read_greeting,
     wait_until,
 )
+from newcomers import Tries
+from running_clock import Stopwatch
 
 TABLE = 600
 NOISY, BLOCKED, OTHER = "203.0.113.66", "203.0.113.130", "203.0.113.7"
@@ -88,9 +90,13 @@ def join(lab: Lab, source: str, kind: socket.SocketKind = TCP) -> socket.socket 
 
 
 def admitted(lab: Lab, source: str, kind: socket.SocketKind, count: int) -> list[socket.socket]:
-    players = [player for _ in range(count) if (player := join(lab, source, kind))]
-    assert len(players) == count
-    return players
+    def admit() -> socket.socket:
+        tries = Tries()
+        while not (player := join(lab, source, kind)):
+            assert tries.allow_another(), "a player was refused"
+        return player
+
+    return [admit() for _ in range(count)]
 
 
 def is_answered(players: list[socket.socket]) -> bool:
@@ -217,9 +223,19 @@ def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:
     streams = admitted(lab, BLOCKED, TCP, 8)
     flows = admitted(lab, BLOCKED, UDP, 8) + admitted(lab, BLOCKED6, UDP, 8)
     servers = list(map(ask_who, flows))
-    noisy = [player for _ in range(TABLE) if (player := join(lab, NOISY))]
+    noisy: list[socket.socket] = []
+    stopwatch, limited = Stopwatch(), counted(lab, "refused_connections", "limited", sites=3)
+
+    def meets_the_limit() -> bool:
+        noisy.extend([player for _ in range(TABLE - len(noisy)) if (player := join(lab, NOISY))])
+        return counted(lab, "refused_connections", "limited", sites=3) > limited
+
+    wait_until(meets_the_limit, "the noisy address is refused for that reason")
     print(f"the noisy address got {len(noisy)} connections")
-    assert TABLE * 3 // 4 < len(noisy) <= TABLE * 5 // 6
+    assert len(noisy) > TABLE * 3 // 4
+    # The limit is each table's, and a forwarder that has stalled lacks what the other two took meanwhile.
+    assert len(noisy) <= TABLE * 5 // 6 or stopwatch.met_hitch
+    assert all(lab.status(node)["noisiest_flows"] <= TABLE * 5 // 6 for node in lab.info["forwarders"])
     warning = f"is nearly full. {NOISY}/32 has about"
     wait_until(lambda: warning in operate(lab, "status").stdout, "the status names it")
 

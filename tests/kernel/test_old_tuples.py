@@ -56,7 +56,7 @@ def test_so_it_is_if_the_server_has_closed_its_half(lab: Lab) -> None:
         listener.listen()
         first.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         first.bind(("", 19_003))
-        first.connect((lab.vips[V4], 7432))
+        first.join((lab.vips[V4], 7432))
         with listener.accept()[0] as server:
             server.shutdown(socket.SHUT_WR)
             assert first.recv(1) == b""

@@ -198,7 +198,7 @@ def test_too_big_from_a_narrow_path_reaches_the_server(lab, family):
 def test_options_and_extension_headers(lab, kind, family, level, option, value):
     with lab.open(family, kind) as client:
         client.setsockopt(level, option, value)
-        client.connect((lab.vips[family], ECHO_PORT))
+        client.join((lab.vips[family], ECHO_PORT))
         if kind == socket.SOCK_STREAM:
             read_greeting(client)
         assert_echoes(client, 50_000 if kind == socket.SOCK_STREAM else 1000)
