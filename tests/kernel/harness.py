@@ -18,6 +18,7 @@ import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
+from lost_datagrams import note_received, note_sent, repeat_those_lost_in_a_hitch
 from newcomers import Greeting, connect_stream, events_of, greetings, note_arrival, repeat_refused_greetings
 from running_clock import Stopwatch, rest
 from stalls import STRICT
@@ -27,6 +28,7 @@ PROGRAM = os.environ.get("FLOWFABRIC", str(HERE.parent.parent / "build" / "flowf
 CLONE_NEWNET = 0x40000000
 IP_LOCAL_PORT_RANGE = 51
 PORTS_OF_A_SOCKET = 8
+USUAL_TIMEOUT_S = 10  # A test that expects silence sets a shorter one.
 ECHO_PORT = 7000
 ROUTER = "198.18.0.1"
 TUN = "flowfabric0"
@@ -100,21 +102,31 @@ class LabSocket(socket.socket):
             repeat_refused_greetings()
         if greeting := greetings.get(self):
             greeting.datagrams.append(data)
+        note_sent(self, data)
         return super().send(data)
 
+    def sendto(self, data: bytes, *flags_and_address) -> int:
+        note_sent(self, data, flags_and_address[-1])
+        return super().sendto(data, *flags_and_address)
+
     def wait_for_data(self) -> None:
-        if self.timeout and not readable([self], self.timeout):
+        if not self.timeout or readable([self], self.timeout):
+            return
+        is_due = self.type == socket.SOCK_DGRAM and self.timeout >= USUAL_TIMEOUT_S
+        if not (is_due and repeat_those_lost_in_a_hitch(self.timeout) and readable([self], self.timeout)):
             raise TimeoutError
 
     def recv(self, size: int) -> bytes:
         self.wait_for_data()
         note_arrival(data := super().recv(size))
+        note_received(self, data)
         return data
 
     def recvfrom(self, size: int) -> tuple[bytes, tuple[str, int]]:
         self.wait_for_data()
         data, sender = super().recvfrom(size)
         note_arrival(data)
+        note_received(self, data)
         return data, sender
 
 
@@ -191,7 +203,7 @@ class Lab:
 
     def open(self, family, kind=socket.SOCK_STREAM, protocol=0, place="client"):
         made = self.inside(place, lambda: LabSocket(family, kind, protocol))
-        made.settimeout(10)
+        made.settimeout(USUAL_TIMEOUT_S)
         if kind == socket.SOCK_DGRAM and family in self.vips:
             # A socket that drew a closed one's port would continue that one's flow.
             first = next(self.first_ports)
