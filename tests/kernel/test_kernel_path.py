@@ -234,7 +234,8 @@ def assert_all_go_on_within_a_second(sockets):
     stopwatch = Stopwatch()
     for player in sockets:
         wait_for_answer(player)
-    assert stopwatch.running_s <= 1
+    # TCP doubles its timer for as long as the hitches last, and may then wait as long again.
+    assert stopwatch.running_s <= 1 + (stopwatch.stood_s if stopwatch.met_hitch and not STRICT else 0)
 
 
 def counted(lab, place="router"):

@@ -5,6 +5,7 @@ import json
 import socket
 import subprocess
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -45,44 +46,64 @@ def forwarders(lab, site=None):
     return {node["address"] for node in lab.info["forwarders"] if site in (None, node["site"])}
 
 
-def assert_leaves_and_returns(lab, gone, meanwhile=lambda: None):
-    wait_until(lambda: next_hops(lab) == forwarders(lab) - gone, f"the router leaves {gone}")
-    meanwhile()
-    wait_until(lambda: next_hops(lab) == forwarders(lab), f"the router returns to {gone}")
+def assert_leaves_and_returns(
+    lab: Lab,
+    gone: set[str],
+    play_fault: Callable[[int], None],
+    is_away: Callable[[], bool] = lambda: True,
+    all_along: Callable[[], None] = lambda: None,
+) -> None:
+    """A hitch moves other routes too. If one has hidden the fault, that is played again for longer."""
+
+    def uses(expected: set[str]) -> bool:
+        all_along()
+        return next_hops(lab) == expected
+
+    def leaves_within(fault_ms: int) -> bool:
+        wait_until(lambda: uses(forwarders(lab)), "the router uses all")
+        stopwatch = Stopwatch()
+        with ThreadPoolExecutor(1) as thread:
+            begun = thread.submit(play_fault, fault_ms)
+            while not begun.done() or time.monotonic() < stopwatch.began_at + fault_ms / 1000 + 1:
+                if uses(forwarders(lab) - gone) and is_away():
+                    return True
+        begun.result()
+        assert stopwatch.met_hitch, f"the router never left {gone}"
+        return False
+
+    assert any(map(leaves_within, (2000, 5000, 12_000)))
+    wait_until(lambda: uses(forwarders(lab)), f"the router returns to {gone}")
 
 
 def test_the_router_uses_every_forwarder(lab):
-    assert next_hops(lab) == forwarders(lab)
+    wait_until(lambda: next_hops(lab) == forwarders(lab), "it does so, but for a hitch", patience_s=1)
 
 
 @pytest.mark.parametrize(
     ("action", "key"), [("forwarder_crash", "restart_after_ms"), ("forwarder_pause", "for_ms")]
 )
 def test_a_silent_forwarders_route_goes_though_its_bird_lives(lab, action, key):
-    lab.do(action, site=0, forwarder=0, **{key: 2000})
-    assert_leaves_and_returns(lab, {lab.info["forwarders"][0]["address"]})
+    gone = {lab.info["forwarders"][0]["address"]}
+    assert_leaves_and_returns(lab, gone, lambda ms: lab.do(action, site=0, forwarder=0, **{key: ms}))
 
 
 def test_a_forwarder_that_is_told_to_stop_loses_no_datagram(lab):
     flows = [lab.connect(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(80)]
 
-    def exchange_with_all():
+    def exchange_with_all() -> None:
         for flow in flows:
             flow.send(b"tick")
         assert {flow.recv(100) for flow in flows} == {b"tick"}
-        return next_hops(lab)
 
-    exchange_with_all()
+    def restart(after_ms: int) -> None:
+        lab.do("forwarder_restart", site=0, forwarder=1, restart_after_ms=after_ms)
+
     gone = {lab.info["forwarders"][1]["address"]}
-    with ThreadPoolExecutor(1) as thread:
-        thread.submit(lab.do, "forwarder_restart", site=0, forwarder=1, restart_after_ms=1500)
-        wait_until(lambda: exchange_with_all() == forwarders(lab) - gone, "the router leaves it")
-    wait_until(lambda: exchange_with_all() == forwarders(lab), "the router returns to it")
+    assert_leaves_and_returns(lab, gone, restart, all_along=exchange_with_all)
 
 
 def test_a_drained_site_withdraws(lab):
-    lab.do("site_drain", site=1, for_ms=2000)
-    assert_leaves_and_returns(lab, forwarders(lab, 1))
+    assert_leaves_and_returns(lab, forwarders(lab, 1), lambda ms: lab.do("site_drain", site=1, for_ms=ms))
 
 
 def site_command(lab: Lab, *words: str) -> str:
@@ -146,13 +167,15 @@ def test_a_site_with_no_bgp_session_takes_no_players(lab: Lab) -> None:
 
 
 def test_an_isolated_site_stays_as_a_last_resort(lab):
-    def assert_last_resorts():
+    def are_last_resorts() -> bool:
         query = ["show", "route", "where", "(65535, 0) ~ bgp_community"]
         routes = lab.run("router", "birdc", "-s", lab.info["bird"], *query)
-        assert all(f"via {address} " in routes for address in forwarders(lab, 2))
+        return all(f"via {address} " in routes for address in forwarders(lab, 2))
 
-    lab.do("site_isolate", site=2, for_ms=2000)
-    assert_leaves_and_returns(lab, forwarders(lab, 2), assert_last_resorts)
+    def isolate(for_ms: int) -> None:
+        lab.do("site_isolate", site=2, for_ms=for_ms)
+
+    assert_leaves_and_returns(lab, forwarders(lab, 2), isolate, are_last_resorts)
 
 
 @pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_INET6], ids=["v4", "v6"])

@@ -16,6 +16,7 @@ from harness import (
     receive_exactly,
     wait_until,
 )
+from running_clock import Stopwatch
 from scapy.layers.inet import IP, TCP, UDP, fragment
 from scapy.layers.inet6 import IPv6, IPv6ExtHdrFragment, fragment6
 
@@ -123,17 +124,24 @@ def passages(lab, server):
 @both_families
 def test_the_gate_sees_every_segment_and_the_kernel_far_fewer(lab, family):
     size = 8 << 20
-    with lab.connect(family) as tcp:
-        server = read_greeting(tcp)
-        before = passages(lab, server)
-        assert_echoes(tcp, size)
-        delivered, replied, written, read = (
-            b - a for a, b in zip(before, passages(lab, server), strict=True)
-        )
-    print(f"{delivered=} {written=} {replied=} {read=}")
-    assert min(delivered, replied) > size / 1500
-    assert written < delivered / 2
-    assert read < replied / 2
+
+    def is_joined() -> bool:
+        """A hitch loses segments, and those that follow a gap or a small window come singly."""
+        stopwatch = Stopwatch()
+        with lab.connect(family) as tcp:
+            server = read_greeting(tcp)
+            before = passages(lab, server)
+            assert_echoes(tcp, size)
+            delivered, replied, written, read = (
+                b - a for a, b in zip(before, passages(lab, server), strict=True)
+            )
+        print(f"{delivered=} {written=} {replied=} {read=}")
+        assert min(delivered, replied) > size / 1500
+        joined = written < delivered / 2 and read < replied / 2
+        assert joined or stopwatch.met_hitch
+        return joined
+
+    assert any(is_joined() for _ in range(5))
 
 
 def take_over_numbers(connection):
