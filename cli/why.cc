@@ -111,8 +111,10 @@ json find_endings(const Options& options, const Nodes& nodes, AdminClient& admin
   const absl::Time now = absl::Now();
   const std::vector<json> answers = admins.get(questions);
   std::vector<json> rows;
+  size_t with_older = 0;
   for (size_t i = 0; i < answers.size(); ++i) {
     if (answers[i].is_null()) continue;
+    if (answers[i].value("has_older", false)) ++with_older;
     for (json row : answers[i]["endings"]) {
       date_ending(row, now);
       row.update({{"by", nodes.in_reach[i].first}, {"reason", in_words(row)}});
@@ -121,7 +123,10 @@ json find_endings(const Options& options, const Nodes& nodes, AdminClient& admin
   }
   std::ranges::sort(rows, {}, [](const json& row) { return row["time"]; });
   const size_t answered = std::ranges::count_if(answers, &json::is_object);
-  return {{"endings", rows}, {"nodes", nodes.registered}, {"nodes_silent", nodes.registered - answered}};
+  return {{"endings", rows},
+          {"nodes", nodes.registered},
+          {"nodes_silent", nodes.registered - answered},
+          {"nodes_with_older", with_older}};
 }
 
 json ask_the_fabric(const Options& options) {
@@ -161,6 +166,9 @@ void show_why(const Options& options) {
     print_json(report);
   } else {
     std::ranges::for_each(report["endings"], print_ending);
+    if (report["nodes_with_older"] > 0)
+      fmt::print("({} of {} nodes left older endings out; ask about fewer addresses or ports)\n",
+                 cell_text(report["nodes_with_older"]), cell_text(report["nodes"]));
     if (report["nodes_silent"] > 0)
       fmt::print("({} of {} nodes do not answer from here)\n", cell_text(report["nodes_silent"]),
                  cell_text(report["nodes"]));

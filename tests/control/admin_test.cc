@@ -135,6 +135,18 @@ TEST_F(AdminTest, AnEndingNamesItsHostEvenAfterThatIsRetired) {
     EXPECT_THAT(fetch(bad), HasSubstr("400"));
 }
 
+TEST_F(AdminTest, AnAnswerSaysWhetherItLeftEndingsOut) {
+  const auto refuse = [&](uint16_t port) {
+    refusals.add({{{IpAddress::v4(0xc0000201), port}, {IpAddress::v4(0xc6336401), 443}, Protocol::kTcp},
+                  Counter::kRefusedBusy});
+  };
+  for (uint16_t port = 1; port <= 100; ++port) refuse(port);
+  EXPECT_EQ(json::parse(fetch("/endings?client=192.0.2.1"))["has_older"], false);
+  refuse(101);
+  EXPECT_EQ(json::parse(fetch("/endings?client=192.0.2.1"))["has_older"], true);
+  EXPECT_EQ(json::parse(fetch("/endings?client=192.0.2.1:1"))["has_older"], false);
+}
+
 TEST_F(AdminTest, ChangesAndForeignNamesNeedTheToken) {
   EXPECT_THAT(fetch("/reload", "", true), HasSubstr("401"));
   EXPECT_THAT(fetch("/reload", "Authorization: Bearer " + std::string(token.size(), '0'), true),

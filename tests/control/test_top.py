@@ -87,6 +87,15 @@ def test_it_names_the_busy_service_address_and_port_and_the_cause_of_drops(fabri
                 and why["nodes_silent"] == 0
             )
         )
+
+    def has_too_many_endings() -> bool:
+        with fabric.gateway() as player:
+            for port in range(6000, 6101):
+                player.sendto(udp_frame(port), endpoint(fabric.config("west-forwarder")["players"]["listen"]))
+        return "1 of 6 nodes left older endings out" in fabric.run("why", PLAYER)
+
+    assert "older" not in fabric.run("why", PLAYER)
+    eventually(has_too_many_endings)
     fabric.run("block", "remove", PLAYER)
 
 

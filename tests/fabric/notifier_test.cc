@@ -61,6 +61,44 @@ TEST_F(NotifierTest, AFlowThatIgnoresItsErrorsIsCountedOnce) {
   EXPECT_EQ(counters_[Counter::kResetCut], 2);
 }
 
+TEST_F(NotifierTest, AClientThatRetriesFromItsPortHasEachCauseOnce) {
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  const Time first = now_;
+  for (int round = 0; round < 10; ++round, now_ += 1s) {
+    notifier_.refuse(flow, 0, msg::Refusal::kNoBackend);
+    if (round >= 2) notifier_.refuse(flow, 0, msg::Refusal::kBlocked);
+  }
+  const std::deque<Ending>& entries = notifier_.refusals().entries();
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(name_of(entries[0]).cause, "no_backend");
+  EXPECT_EQ(name_of(entries[1]).cause, "blocked");
+  EXPECT_TRUE(entries[0].at == first && entries[0].last_told_at == first + 9s);
+  EXPECT_TRUE(entries[1].at == first + 2s && entries[1].last_told_at == first + 9s);
+  EXPECT_EQ(counters_[Counter::kRefusedNoBackend], 1);
+  EXPECT_EQ(counters_[Counter::kRefusedBlocked], 1);
+}
+
+TEST_F(NotifierTest, AResetsLaterCauseIsRecordedButNotCounted) {
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  notifier_.reset(flow, 0, Proof::kCut, kHost);
+  notifier_.reset(flow, 0, Proof::kGone, kHost);
+  EXPECT_FALSE(notifier_.reset_uncounted(flow, 0, Proof::kDead, kHost));
+  EXPECT_EQ(notifier_.resets().entries().size(), 3);
+  EXPECT_EQ(counters_[Counter::kResetCut], 1);
+  EXPECT_EQ(counters_[Counter::kResetGone], 0);
+}
+
+TEST_F(NotifierTest, AClientsCausesLeaveAFullLogInAnyOrder) {
+  using enum msg::Refusal;
+  const Flow flow = flow_from(1, Protocol::kUdp);
+  for (const msg::Refusal why : {kNoBackend, kBlocked, kNoBackend}) notifier_.refuse(flow, 0, why);
+  for (uint32_t client = 1; client <= EndingLog::kCapacity; ++client)
+    notifier_.refuse(numbered(client), 0, kNoBackend);
+  for (const msg::Refusal why : {kNoBackend, kBlocked}) notifier_.refuse(flow, 0, why);
+  EXPECT_EQ(counters_[Counter::kRefusedBlocked], 2);
+  EXPECT_EQ(name_of(notifier_.refusals().entries().back()).cause, "blocked");
+}
+
 TEST_F(NotifierTest, AGoodbyeGoesWithAServicesIcmpErrorsButNotInAFlood) {
   Flow flow = flow_from(1, Protocol::kUdp);
   services_.push_back({"game",

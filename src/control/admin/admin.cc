@@ -167,10 +167,15 @@ void Admin::serve_endings(const AdminRequest& request, AdminServer::Reply reply)
                   "NETWORK/BITS\n"});
   ask([this, clients, services, reply = std::move(reply)](const Inspector& inspector) {
     std::vector<Ending> found;
-    for (const EndingLog* log : inspector.endings) find_endings(*log, *clients, *services, found);
-    background_.post([this, reply, found = std::move(found), control = inspector.control()] {
+    bool has_older = false;
+    for (const EndingLog* log : inspector.endings)
+      has_older |= find_endings(*log, *clients, *services, found);
+    background_.post([this, reply, has_older, found = std::move(found), control = inspector.control()] {
       host_names_.observe(control.registry.membership);
-      reply(json_response(endings_json(found, host_names_, control.config->settings.services, clock_now())));
+      nlohmann::json answer =
+          endings_json(found, host_names_, control.config->settings.services, clock_now());
+      answer["has_older"] = has_older;
+      reply(json_response(answer));
     });
   });
 }

@@ -1,6 +1,7 @@
 #include "control/admin/endings.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "packet/prefix.h"
 
@@ -25,13 +26,15 @@ std::optional<Ends> Ends::parse(std::string_view text) {
   return one ? std::optional(Ends{one->address, one->address, one->port}) : std::nullopt;
 }
 
-void find_endings(const EndingLog& log, const Ends& clients, const Ends& services,
+bool find_endings(const EndingLog& log, const Ends& clients, const Ends& services,
                   std::vector<Ending>& found) {
   const size_t limit = found.size() + kMostEndings;
-  for (auto ending = log.entries().rbegin(); ending != log.entries().rend() && found.size() < limit;
-       ++ending) {
-    if (clients.has(ending->flow.client) && services.has(ending->flow.service)) found.push_back(*ending);
+  for (const Ending& ending : std::views::reverse(log.entries())) {
+    if (!clients.has(ending.flow.client) || !services.has(ending.flow.service)) continue;
+    if (found.size() == limit) return true;
+    found.push_back(ending);
   }
+  return false;
 }
 
 void HostNames::observe(std::shared_ptr<const Membership> membership) {

@@ -27,7 +27,8 @@ struct Ends {
 };
 
 // Appends the newest of the log's endings that are between these. It is quick enough for the packet thread.
-void find_endings(const EndingLog& log, const Ends& clients, const Ends& services,
+// Returns whether it left older ones out.
+bool find_endings(const EndingLog& log, const Ends& clients, const Ends& services,
                   std::vector<Ending>& found);
 
 // An ending names its host by id, and is often asked about after that host has been retired.

@@ -12,6 +12,19 @@ namespace {
 constexpr Duration kRest = 100ms;
 constexpr size_t kMostAtOnce = 1000;  // Of each log.
 
+// A disk that fills may take a part of a line. That is overwritten with spaces, which JSON allows before the
+// next line. Cutting it off could take another node's line too.
+bool append_line(int file, const std::string& line) {
+  const ssize_t taken = ::write(file, line.data(), line.size());
+  if (taken == std::ssize(line)) return true;
+  if (taken > 0) {
+    fcntl(file, F_SETFL, O_NONBLOCK);  // With O_APPEND, pwrite() would append too.
+    const std::string spaces(static_cast<size_t>(taken), ' ');
+    std::ignore = pwrite(file, spaces.data(), spaces.size(), lseek(file, 0, SEEK_CUR) - taken);
+  }
+  return false;
+}
+
 }  // namespace
 
 void FlowLog::collect(std::span<const EndingLog* const> logs, const std::shared_ptr<const Config>& config,
@@ -50,8 +63,7 @@ void FlowLog::write(const std::vector<Ending>& endings, const Config& config) {
     row.erase("age_ms");
     row.erase("lasted_ms");
     row["by"] = node_name(config);
-    const std::string line = row.dump() + "\n";
-    if (::write(file, line.data(), line.size()) != std::ssize(line)) break;
+    if (!append_line(file, row.dump() + "\n")) break;
   }
   left_out_ += rows.size() - written;
   if (written < rows.size() && !std::exchange(has_warned_, true))

@@ -28,19 +28,26 @@ class EndingLog {
  public:
   static constexpr size_t kCapacity = 65536;
 
-  // False if the client is only being told again.
-  bool add(const Ending& ending) {
-    if (const auto place = newest_.find(absl::HashOf(ending.flow)); place != newest_.end()) {
-      Ending& last = entries_[place->second - dropped_];
-      if (last.flow == ending.flow && last.isn == ending.isn &&
-          ending.at - last.last_told_at < kSameClientWithin) {
-        last.last_told_at = ending.at;
-        return false;
-      }
+  enum class News : uint8_t {
+    kNone,   // The client is only being told again.
+    kCause,  // It is being told again, and for another cause.
+    kClient,
+  };
+
+  // A client that is told again and again has one entry for each cause, however these alternate.
+  News add(Ending ending) {
+    ending.last_told_at = ending.at;
+    std::optional<uint64_t> place = continued_by(ending, newest_, absl::HashOf(ending.flow));
+    const News news = place ? News::kCause : News::kClient;
+    if (place && entry(*place).cause != ending.cause)
+      place = continued_by(ending, other_causes_, hash_with_cause(ending));
+    if (!place) {
+      append(ending);
+      return news;
     }
-    append(ending);
-    entries_.back().last_told_at = ending.at;
-    return true;
+    entry(*place).last_told_at = ending.at;
+    index(*place);
+    return News::kNone;
   }
 
   bool has_told_since(const Flow& flow, Time since) const {
@@ -81,26 +88,50 @@ class EndingLog {
   void forget_successor() { carried_ = 0; }
 
  private:
+  // Entries' numbers, counted from the first ever. By hash, so that it is small and grows quickly.
+  using Places = absl::flat_hash_map<size_t, uint64_t>;
+
   static constexpr Duration kSameClientWithin = 5s;
 
   uint64_t end() const { return dropped_ + entries_.size(); }
+  Ending& entry(uint64_t place) { return entries_[place - dropped_]; }
+  static size_t hash_with_cause(const Ending& ending) { return absl::HashOf(ending.flow, ending.cause); }
+
+  std::optional<uint64_t> continued_by(const Ending& ending, const Places& places, size_t hash) {
+    const auto found = places.find(hash);
+    if (found == places.end()) return std::nullopt;
+    const Ending& last = entry(found->second);
+    const bool goes_on = last.flow == ending.flow && last.isn == ending.isn &&
+                         ending.at - last.last_told_at < kSameClientWithin;
+    return goes_on ? std::optional(found->second) : std::nullopt;
+  }
+
+  void index(uint64_t place) {
+    uint64_t& newest = newest_.try_emplace(absl::HashOf(entry(place).flow), place).first->second;
+    if (entry(place).last_told_at >= entry(newest).last_told_at) std::swap(place, newest);
+    if (entry(place).cause != entry(newest).cause) other_causes_[hash_with_cause(entry(place))] = place;
+  }
 
   void append(const Ending& ending) {
-    newest_[absl::HashOf(ending.flow)] = end();
     entries_.push_back(ending);
+    index(end() - 1);
     if (entries_.size() > kCapacity) drop_oldest();
   }
 
   void drop_oldest() {
-    const auto place = newest_.find(absl::HashOf(entries_.front().flow));
-    if (place->second == dropped_) newest_.erase(place);
+    const auto forget = [this](Places& places, size_t hash) {
+      const auto found = places.find(hash);
+      if (found != places.end() && found->second == dropped_) places.erase(found);
+    };
+    forget(newest_, absl::HashOf(entries_.front().flow));
+    forget(other_causes_, hash_with_cause(entries_.front()));
     entries_.pop_front();
     ++dropped_;
   }
 
   std::deque<Ending> entries_;
-  // Each tuple's last entry, numbered from the first ever. By hash, so that it is small and grows quickly.
-  absl::flat_hash_map<size_t, uint64_t> newest_;
+  Places newest_;        // The entry that each tuple was last told of.
+  Places other_causes_;  // Its entries for other causes.
   uint64_t dropped_ = 0;
   uint64_t carried_ = 0;
   mutable uint64_t read_ = 0;  // Its one reader's place, which goes wherever the log does.

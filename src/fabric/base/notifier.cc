@@ -49,7 +49,7 @@ bool Notifier::reset_uncounted(const Flow& flow, uint32_t seq, Proof proof, Node
   } else {
     send_reset(flow, seq, proof, host);
   }
-  return resets_.add({flow, Counter::kResetDead, host, 0, now_});
+  return resets_.add({flow, Counter::kResetDead, host, 0, now_}) == EndingLog::News::kClient;
 }
 
 void Notifier::repeat(const Flow& flow, uint32_t seq) { send({flow, {.seq = seq, .flags = tcp::kRst}}); }
@@ -138,10 +138,14 @@ void Notifier::nudge(const Flow& flow, uint32_t quoted_seq) {
                                                                Unreachable::kHost, quoted_seq));
 }
 
+// A connection is reset only once, but a client that goes on trying may be refused for one cause after
+// another.
 bool Notifier::record(EndingLog& log, const Ending& ending) {
-  const bool is_news = log.add(ending);
-  if (is_news) counters_.add(find_service(services_, ending.flow), ending.cause);
-  return is_news;
+  using enum EndingLog::News;
+  const EndingLog::News news = log.add(ending);
+  if (news == kClient || (news == kCause && &log == &refusals_))
+    counters_.add(find_service(services_, ending.flow), ending.cause);
+  return news == kClient;
 }
 
 bool Notifier::affords(const Notice& notice, size_t bytes) {
