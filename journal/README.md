@@ -699,6 +699,7 @@ Entries from before 0.5.0 use these names:
 
 ### Operating a fabric
 
+- [`why` showed only a client's first cause](bugs/why-shows-the-first-cause.md) (0.6.0)
 - [Forwarders that took no players counted as a way in](bugs/closed-ways-in.md) (0.4.0)
 - [A dark name server held up an agent's stop](bugs/dark-name-server.md) (0.4.0)
 - [`drain --wait` said "drained" while players still came](bugs/drained-too-soon.md) (0.3.0)
