@@ -712,12 +712,14 @@ TEST_F(OneMemberTest, ARequestStopsAtOnceWhileItsClusterIsBeingChecked) {
     std::stop_source stop;
     etcd::Client client({{near.url(), dark.url(), dark.url()}}, 60s, stop.get_token());
     client.check_cluster();
-    std::jthread asking([&] { EXPECT_THROW(client.run(etcd::Txn().read("any")), etcd::Unavailable); });
+    std::atomic<bool> has_stopped = false;
+    const std::jthread asking([&] {
+      EXPECT_THROW(client.run(etcd::Txn().read("any")), etcd::Unavailable);
+      has_stopped = true;
+    });
     std::this_thread::sleep_for(200ms);
     stop.request_stop();
-    const Time stopped = clock_now();
-    asking.join();
-    EXPECT_LT(clock_now() - stopped, 600ms) << lists_members;
+    EXPECT_TRUE(within(600ms, [&] { return has_stopped.load(); })) << lists_members;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -17,6 +18,7 @@
 #include "control/background.h"
 #include "control/config/key_file.h"
 #include "control/etcd/client.h"
+#include "io/clock.h"
 
 namespace ff::test {
 namespace {
@@ -88,6 +90,25 @@ bool eventually(const std::function<bool()>& condition) {
   while (!condition()) {
     if (std::chrono::steady_clock::now() > deadline) return false;
     std::this_thread::sleep_for(5ms);
+  }
+  return true;
+}
+
+// It looks from each core in turn, so any core's stall holds up a look. No look counts for long.
+bool within(Duration limit, const std::function<bool()>& condition) {
+  constexpr Duration kLongestLook = 50ms;
+  cpu_set_t all{};
+  sched_getaffinity(0, sizeof(all), &all);
+  Time looked = clock_now();
+  for (int core = 0; !condition(); core = (core + 1) % CPU_SETSIZE) {
+    if (!CPU_ISSET(core, &all)) continue;
+    if (limit <= Duration::zero()) return false;
+    cpu_set_t one{};
+    CPU_SET(core, &one);
+    for (const cpu_set_t& cores : {one, all}) sched_setaffinity(0, sizeof(cores), &cores);
+    std::this_thread::sleep_for(5ms);
+    const Time now = clock_now();
+    limit -= std::min(now - std::exchange(looked, now), kLongestLook);
   }
   return true;
 }

@@ -26,6 +26,8 @@ Endpoint free_endpoint();
 
 // False if it has not come true within a time that no healthy run comes near.
 bool eventually(const std::function<bool()>& condition);
+// For a tight deadline, which a stall of the machine cannot use up.
+bool within(Duration limit, const std::function<bool()>& condition);
 
 std::string forwarder_file(const std::vector<std::string>& etcd, int site = 0, int number = 0);
 // With the backends b0 and b1.

@@ -73,9 +73,10 @@ class Rig {
     poller_.watch(node_.fd(), 0);
   }
 
+  // These leave as one segmented message when the test next waits. So the relay dates them alike, however
+  // the machine stalls. A segment has at least five bytes.
   void send(uint8_t from, Channel channel, uint8_t mark) {
-    node_.send(wan_, std::array{kWireVersion, static_cast<uint8_t>(channel), from, mark});
-    node_.flush();
+    node_.send(wan_, std::array<uint8_t, 5>{kWireVersion, static_cast<uint8_t>(channel), from, 0, mark});
   }
 
   // What the node gets for a datagram that it sends to its own wide-area address.
@@ -92,6 +93,7 @@ class Rig {
 
   // The marks that arrive up to and with `last`.
   std::vector<int> receive_until(int last) {
+    node_.flush();
     std::vector<int> marks;
     for (const Time deadline = clock_now() + 10s;
          clock_now() < deadline && std::ranges::count(marks, last) == 0;) {
@@ -159,7 +161,7 @@ TEST(Relay, LagsAndCountsOnlyTableMessages) {
   rig.send(1, Channel::kLiveness, 2);
   rig.send(2, Channel::kTable, 3);
   EXPECT_THAT(rig.receive_until(1), ElementsAre(2, 3, 1));
-  EXPECT_THAT(rig.relay.figures().bytes, ElementsAre(0, 8, 4));
+  EXPECT_THAT(rig.relay.figures().bytes, ElementsAre(0, 10, 5));
 }
 
 TEST(Relay, LosesLaggingMessagesWithTheirSite) {
