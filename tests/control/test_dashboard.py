@@ -43,10 +43,14 @@ def lines(fabric: Fabric, target: dict[str, str]) -> dict[str, float]:
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as answer:
         found = json.load(answer)["data"]["result"]
     legend = target["legendFormat"].replace("{{", "{").replace("}}", "}")
-    # A panel with nothing to count shows a zero, which has no label.
-    return {
-        legend.format(**line["metric"]) if line["metric"] else "": float(line["value"][1]) for line in found
-    }
+    return {legend.format(**line["metric"]): float(line["value"][1]) for line in found}
+
+
+def without_its_zero(target: dict[str, str]) -> dict[str, str]:
+    """A panel that shows a zero for nothing would do so for a misspelt metric too."""
+    counted = target["expr"].removesuffix(" > 0 or on() vector(0)")
+    by_cause = {"expr": counted, "legendFormat": "{{cause}}"}  # Not every count has a service.
+    return target if counted == target["expr"] else by_cause
 
 
 def test_every_panel_has_data_and_the_top_row_shows_a_dead_site(fabric: Fabric) -> None:
@@ -63,7 +67,7 @@ def test_every_panel_has_data_and_the_top_row_shows_a_dead_site(fabric: Fabric) 
     site, _ = fabric.play(5000)
     for targets in PANELS.values():
         for target in targets:
-            eventually(lambda target=target: lines(fabric, target))
+            eventually(lambda target=target: lines(fabric, without_its_zero(target)))
     connections = PANELS["Connections, by the server's site"][0]
     eventually(lambda: lines(fabric, connections) == {"west": 0, "central": 0, "east": 0, site: 1})
     eventually(lambda: top_row() == [1, 0, 0])
