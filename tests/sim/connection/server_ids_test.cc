@@ -7,7 +7,7 @@ namespace ff::lab::sim {
 namespace {
 
 // Each client has a flow to the first host of site 0.
-struct FixedPorts : Stage {
+struct PortKeepers : Stage {
   static Plan plan_with_ids() {
     Plan plan = plan_with({2, 1, 1, 1}, 40ms);
     plan.settings.services.front().id_place = {kMessageBytes, IdPlace::kLongest};
@@ -16,7 +16,7 @@ struct FixedPorts : Stage {
     return plan;
   }
 
-  FixedPorts() : Stage(plan_with_ids()), playing(players.connect_newcomers(48, 1s, id_in(0))) {
+  PortKeepers() : Stage(plan_with_ids()), playing(players.connect_newcomers(48, 1s, id_in(0))) {
     run_for(1s);
     expect_served();
   }
@@ -48,7 +48,7 @@ struct FixedPorts : Stage {
 };
 
 TEST(AnotherServersId, IsRefusedAndLeavesTheFlowAsItWas) {
-  FixedPorts stage;
+  PortKeepers stage;
   stage.name_a_server_in(1);
   stage.expect_refused();
   stage.name_a_server_in(0);
@@ -56,7 +56,7 @@ TEST(AnotherServersId, IsRefusedAndLeavesTheFlowAsItWas) {
 }
 
 TEST(AnotherServersId, MovesNoFlowWhileItsAgentRestarts) {
-  FixedPorts stage;
+  PortKeepers stage;
   stage.hosts_of(0).front()->crash();
   stage.name_a_server_in(1);
   stage.hosts_of(0).front()->restart();
@@ -67,7 +67,7 @@ TEST(AnotherServersId, MovesNoFlowWhileItsAgentRestarts) {
 }
 
 TEST(AnotherServersId, MovesNoFlowOfALostSite) {
-  FixedPorts stage;
+  PortKeepers stage;
   stage.darken(0);
   stage.run_for(2500ms);
   stage.name_a_server_in(1);
