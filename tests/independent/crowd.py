@@ -6,6 +6,7 @@ usage: crowd.py LOG VIP VIP6 CROWD_AS_JSON
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import gc
 import itertools
@@ -19,12 +20,13 @@ import time
 from pathlib import Path
 from typing import TextIO
 
-from crowd_server import NO_SERVER
+from crowd_server import ABORT, BYE, FIN, NO_SERVER
 from kernel_client import SO_SNDBUFFORCE
 
 PATIENCE_S = 15
 GREETING_S = 0.5
 ARRIVING_S = 4
+RESTING_TUPLES = 30
 PORTS = range(10000, 60000)
 
 
@@ -39,6 +41,8 @@ class Crowd:
     moves_every_s: float = math.inf  # A UDP player then takes a new address and port.
     addresses: tuple[int, int] = (10, 199)  # The first and last in the lab's IPv4 network of players.
     rest_s: float = 1  # The longest pause between two players of a seat.
+    is_silent: bool = False  # Its players send only a first line and a last.
+    parts: bool = False  # A TCP player ends by its FIN, the server's FIN or the server's RST, and logs that.
     seed: int = 0
     number: int = 0  # Under 10. It keeps the crowds' ports and attempts apart.
 
@@ -53,13 +57,14 @@ class Arena:
         self.dice = random.Random(f"{crowd.seed} {crowd.number}")
         self.conns = itertools.count(crowd.number, 10)
         self.sockets: dict[str, int] = {}
+        self.used: list[tuple[str, int]] = []  # Where the server has ended a TCP connection.
         self.is_over = False
 
     def log(self, text: str) -> None:
         self.file.write(f"{time.monotonic():f} {text}\n")
 
     def open(self, is_udp: bool, is_ipv6: bool) -> socket.socket:
-        """No 5-tuple comes twice."""
+        """No 5-tuple comes twice, bar those of `used`."""
         address = "2001:db8:1::2" if is_ipv6 else f"203.0.113.{self.dice.randint(*self.crowd.addresses)}"
         family = socket.AF_INET6 if is_ipv6 else socket.AF_INET
         made = socket.socket(family, socket.SOCK_DGRAM if is_udp else socket.SOCK_STREAM)
@@ -67,6 +72,11 @@ class Arena:
         made.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 22)  # No write waits in a stall.
         if not is_udp:
             made.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if not is_udp and not is_ipv6 and len(self.used) > RESTING_TUPLES:
+            made.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            with contextlib.suppress(OSError):  # Its last socket still waits for an ACK.
+                made.bind(self.used.pop(0))
+                return made
         self.sockets[address] = self.sockets.get(address, 0) + 1
         made.bind((address, PORTS[10 * self.sockets[address] + self.crowd.number]))
         return made
@@ -89,6 +99,7 @@ class Player:
         self.heard_at = time.monotonic()
         self.is_established = False
         self.has_ended = False
+        self.parting = ""
 
     def end(self, how: str) -> None:
         if not self.has_ended:
@@ -114,6 +125,7 @@ class Player:
         if len(self.sockets) == 2:
             self.close_oldest()
         self.sockets.append(new := self.arena.open(self.is_udp, self.is_ipv6))
+        self.arena.log("bound {} {} {}".format(self.conn, *new.getsockname()))
         to = (self.arena.vips[self.is_ipv6], self.arena.crowd.port)
         if self.is_udp:
             new.connect(to)
@@ -128,9 +140,10 @@ class Player:
         except BlockingIOError:
             return
         except ConnectionError:
-            data = b""
+            self.hear_end(ready, is_reset=True)
+            return
         if not data:
-            self.fail()
+            self.hear_end(ready, is_reset=False)
             return
         self.establish()
         self.heard_at = time.monotonic()
@@ -139,6 +152,44 @@ class Player:
         for line in lines:
             self.arena.log(f"got {line.decode()}")
             self.echoed = int(line.split()[1])
+
+    def hear_end(self, ready: socket.socket, is_reset: bool) -> None:
+        """The end that it has asked for stands for the echo of its last line."""
+        if not self.parting or is_reset != (self.parting == ABORT):
+            self.fail()
+            return
+        self.arena.log(f"got {self.conn} {self.sent} {self.parting}")
+        if self.parting != FIN and not self.is_ipv6:
+            self.arena.used.append(ready.getsockname())
+        self.end("closed")
+
+    async def part(self) -> None:
+        """It first waits for every echo, since an RST would discard the rest."""
+        while self.echoed < self.sent - 1 and not self.has_ended:
+            if time.monotonic() - self.heard_at > PATIENCE_S:
+                raise TimeoutError
+            await asyncio.sleep(0.02)
+        if self.has_ended:
+            return
+        self.parting = self.arena.dice.choice([FIN, BYE, ABORT])
+        line = f"{self.conn} {self.sent} {self.parting}"
+        self.arena.log(f"sent {line}")
+        if self.parting == FIN:
+            self.sockets[-1].shutdown(socket.SHUT_WR)
+        else:
+            self.sockets[-1].sendall(f"{line}\n".encode())
+        await self.wait(time.monotonic() + PATIENCE_S)
+        if not self.has_ended:
+            raise TimeoutError
+
+    async def wait(self, until: float) -> None:
+        while not self.has_ended and time.monotonic() < until:
+            await asyncio.sleep(0.1)
+
+    async def keep_silent(self, until: float) -> None:
+        while not self.has_ended and not self.arena.is_over and time.monotonic() < until:
+            await asyncio.sleep(1)
+        self.heard_at = time.monotonic()
 
     def send(self) -> None:
         dice = self.arena.dice
@@ -165,6 +216,10 @@ class Player:
                 moves_at = now + crowd.moves_every_s * dice.uniform(0.5, 1.5)
             self.send()
             await asyncio.sleep(self.beat_s if self.is_established else min(GREETING_S, 4 * self.beat_s))
+            if crowd.is_silent and self.echoed >= 0 and last == math.inf:
+                await self.keep_silent(until)
+        if crowd.parts and not self.is_udp:
+            await self.part()
 
     async def play(self) -> None:
         self.arena.log(f"began {self.conn} {'voice' if self.is_udp else 'match'}")
@@ -172,10 +227,10 @@ class Player:
             await self.connect()
             await self.talk()
             self.end("closed")
-        except ConnectionError:
-            self.fail()
         except TimeoutError:
             self.end("hung")
+        except OSError:
+            self.fail()
 
 
 async def fill_seat(arena: Arena) -> None:

@@ -2,7 +2,9 @@
 
 import collections
 import dataclasses
+import itertools
 import json
+import math
 import subprocess
 import sys
 import time
@@ -12,10 +14,18 @@ from typing import Any
 from crowd import Crowd
 from kernel_logs import Line, read_log
 from plans import Plan
-from record import Event
+from record import Event, Record, Visit
 
 HERE = Path(__file__).parent
 PORTS = (7100, 7101, 7200)
+
+
+def name_unlogged_servers(record: Record) -> None:
+    """A server logs no handshake. If one has died before the first line, its client is owed the reset."""
+    for attempt, event in itertools.product(record.attempts, record.events):
+        is_unlogged = attempt.group == "match" and attempt.established < math.inf and not attempt.visits
+        if is_unlogged and event.do == "site_down" and attempt.first_sent < event.at < attempt.ended:
+            attempt.visits.append(Visit(event.keys["site"], 0, 0, attempt.first_sent))
 
 
 class CrowdLab:
@@ -58,9 +68,12 @@ class CrowdLab:
         self.processes.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         return self.processes[-1]
 
-    def operate(self, *words: object) -> subprocess.CompletedProcess[str]:
-        command = self.command("exec", "router", "--", self.program, *words, "--config", self.info["config"])
+    def attempt(self, place: str, *words: object) -> subprocess.CompletedProcess[str]:
+        command = self.command("exec", *place.split(), "--", *words)
         return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+
+    def operate(self, *words: object) -> subprocess.CompletedProcess[str]:
+        return self.attempt("router", self.program, *words, "--config", self.info["config"])
 
     def service(self, name: str, ports: list[int], more: str = "") -> str:
         keys = f'name = "{name}"\naddresses = {self.vips}\nprotocols = ["tcp", "udp"]\nports = {ports}'

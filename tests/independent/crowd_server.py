@@ -7,6 +7,7 @@ usage: crowd_server.py LOG ID VIP VIP6 PORT...
 
 import asyncio
 import socket
+import struct
 import sys
 import time
 from pathlib import Path
@@ -15,12 +16,14 @@ from typing import BinaryIO, cast
 IP_FREEBIND = 15
 SO_RCVBUFFORCE = 33
 NO_SERVER = b"\x40\x00" + bytes(8)
+FIN, BYE, ABORT = "fin", "bye", "abort"  # The client's FIN, and the lines that ask for a FIN and for an RST.
 
 
 class Stream(asyncio.Protocol):
     def __init__(self, log: BinaryIO) -> None:
         self.log = log
         self.pending = b""
+        self.last = b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -29,7 +32,20 @@ class Stream(asyncio.Protocol):
         *lines, self.pending = (self.pending + data).split(b"\n")
         for line in lines:
             self.log.write(b"%f got %s\n" % (time.monotonic(), line))
-            self.transport.write(line + b"\n")
+            self.last = line
+            if line.endswith(ABORT.encode()):
+                stream = self.transport.get_extra_info("socket")
+                stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.transport.abort()
+            elif line.endswith(BYE.encode()):
+                self.transport.close()
+            else:
+                self.transport.write(line + b"\n")
+
+    def eof_received(self) -> None:
+        if self.last:
+            conn, number, _ = self.last.split()
+            self.log.write(b"%f fin %s %d\n" % (time.monotonic(), conn, int(number) + 1))
 
 
 def serve_datagram(udp: socket.socket, header: bytes, log: BinaryIO) -> None:
