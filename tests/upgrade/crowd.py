@@ -6,13 +6,15 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import random
 import socket
 import threading
 import time
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Self
 
-from harness import ECHO_PORT, Lab
+from harness import ECHO_PORT, Lab, wait_until
 
 KINDS = list(
     itertools.product(
@@ -20,17 +22,23 @@ KINDS = list(
     )
 )
 PATIENCE_S = 20
+ID_OFFSET = 3
+FIRST_PORT = 10_000
 
 
 @dataclasses.dataclass
 class Player:
     link: socket.socket
     is_busy: bool  # The others are silent until the end.
+    port: int
+    ids: Mapping[tuple[int, int], bytes]  # With these, a UDP player takes a new port now and then.
     server: tuple[int, int] | None = None
     fate: str = "playing"
     error: str = ""
     ended_at: float = 0
     slowest_s: float = 0
+    is_moving: bool = False  # Its new port has had no answer yet.
+    last_links: list[socket.socket] = dataclasses.field(default_factory=list)  # Open, so none is reused.
 
     async def read_line(self) -> bytes:
         line = b""
@@ -40,14 +48,29 @@ class Player:
             line += piece
         return line
 
-    async def ask_who(self) -> bytes:
+    async def ask(self, question: bytes, answer_begins: bytes) -> bytes:
         while True:
-            self.link.send(b"who")
-            try:
+            self.link.send(question)
+            with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0.5):
-                    return await asyncio.get_running_loop().sock_recv(self.link, 1000)
-            except TimeoutError:
-                continue
+                    while True:
+                        answer = await asyncio.get_running_loop().sock_recv(self.link, 1000)
+                        if answer.startswith(answer_begins):
+                            return answer
+
+    async def ask_who(self) -> bytes:
+        """An echo comes first, so that no late answer to an earlier question counts."""
+        if self.server:
+            question = self.ids.get(self.server, bytes(8)).rjust(ID_OFFSET + 8) + b"%f" % time.monotonic()
+            await self.ask(question, question)
+            self.is_moving = False
+        return await self.ask(b"who", b"{")
+
+    def move(self) -> None:
+        self.last_links.append(last := self.link)
+        self.link = socket.socket(last.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self.link.connect(last.getpeername())
+        self.is_moving = True
 
     async def exchange(self) -> None:
         is_tcp = self.link.type == socket.SOCK_STREAM
@@ -62,7 +85,7 @@ class Player:
     async def play(self, address: str, over: asyncio.Event) -> None:
         try:
             async with asyncio.timeout(PATIENCE_S):
-                await asyncio.get_running_loop().sock_connect(self.link, (address, ECHO_PORT))
+                await asyncio.get_running_loop().sock_connect(self.link, (address, self.port))
                 await self.exchange()
             while self.fate == "playing":
                 await asyncio.sleep(0.2)
@@ -70,6 +93,8 @@ class Player:
                     self.link.recv(1, socket.MSG_PEEK)  # Unlike SO_ERROR, this ignores TCP's soft errors.
                 is_last, began = over.is_set(), time.monotonic()
                 if self.is_busy or is_last:
+                    if self.ids and self.link.type == socket.SOCK_DGRAM and random.random() < 0.03:
+                        self.move()
                     await asyncio.wait_for(self.exchange(), PATIENCE_S)
                     self.slowest_s = max(self.slowest_s, time.monotonic() - began)
                 if is_last:
@@ -78,12 +103,19 @@ class Player:
             self.fate = "hung"
         except OSError as error:
             self.error = f"{self.link}: {error}"
-            self.fate = "reset" if self.server else "refused"
+            self.fate = "reset" if self.server and not self.is_moving else "refused"
         self.ended_at = time.monotonic()
 
 
 class Crowd:
-    def __init__(self, lab: Lab, new_per_s: float) -> None:
+    def __init__(
+        self,
+        lab: Lab,
+        new_per_s: float,
+        ports: Sequence[int] = (ECHO_PORT,),
+        ids: Mapping[tuple[int, int], bytes] | None = None,
+    ) -> None:
+        self.kinds, self.ids = list(itertools.product(ports, KINDS)), ids or {}
         self.players: list[Player] = []
         self.is_over = threading.Event()
         self.games = ThreadPoolExecutor(1).submit(
@@ -97,17 +129,24 @@ class Crowd:
         self.is_over.set()
         self.games.result()
         for player in self.players:
-            player.link.close()
+            for link in (player.link, *player.last_links):
+                link.close()
 
     async def arrive(self, lab: Lab, new_per_s: float) -> None:
-        over, kinds = asyncio.Event(), itertools.cycle(KINDS)
+        over, kinds = asyncio.Event(), itertools.cycle(self.kinds)
         async with asyncio.TaskGroup() as games:
             while not self.is_over.is_set():
-                family, kind, is_busy = next(kinds)
-                self.players.append(Player(socket.socket(family, kind | socket.SOCK_NONBLOCK), is_busy))
+                port, (family, kind, is_busy) = next(kinds)
+                link = socket.socket(family, kind | socket.SOCK_NONBLOCK)
+                link.bind(("", FIRST_PORT + len(self.players)))  # A dead host's 5-tuple would be refused.
+                self.players.append(Player(link, is_busy, port, self.ids))
                 games.create_task(self.players[-1].play(lab.vips[family], over))
                 await asyncio.sleep(1 / new_per_s)
             over.set()
+
+    def let_in(self, players: int) -> None:
+        wanted = len(self.players) + players
+        wait_until(lambda: len(self.players) >= wanted, "more players come")
 
     def fates(self) -> dict[str, int]:
         return dict(collections.Counter(player.fate for player in self.players))
