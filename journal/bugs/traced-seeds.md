@@ -14,7 +14,7 @@ In seeds 400019951 and 400021012 a forwarder was not announced again within the 
 In seed 400021717 a frozen site was cut off, with another, before it woke. To the rest it had died alone, so its UDP flows got the errors that the guarantees allow for an isolated site.
 In seeds 400022138 and 400022375 an isolated site's flows got them just after `reset_after_ms`, where the deadline left up to a second more.
 
-Seed 400023775, of the kind `long`, is the known issue `host-unknown-after-reboots`. A startup forwarder's roster has only the hosts that have beaten to it, and an agent that has started without etcd beats only to those that have spoken to it.
-So "every host" had denied a tuple whose host was never asked. To demand a complete roster would leave a dead host's clients hanging. The cure is a roster that lists the hosts too, which was not tried.
+Seed 400023775, of the kind `long`, was a wrong reset. A startup forwarder's roster has only the hosts that have beaten to it, and an agent that has started without etcd beats only to those that have spoken to it.
+So "every host" had denied a tuple whose host was never asked. It [now demands a complete roster](unheard-hosts.md).
 
 Seed 400001843 was the judge's fault. It kept the roll in 16 bits, so with 31 sites it missed that a majority had lost the host.

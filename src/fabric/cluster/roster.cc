@@ -76,12 +76,12 @@ void RosterServer::on_request(Peer& from, const msg::GetRoster& request) {
 }
 
 // A source that has lost a piece goes on from there at its next beat.
-void RosterFetch::on_heartbeat(Peer& host) {
+void RosterFetch::on_heartbeat(Peer& host, bool has_membership) {
   NodeInfo info = host.info;
   // A relay in another site must not be given the address that works only in ours.
   if (!host.introduced && info.site == node_.self.site) info.wan_address = {};
   has_news_ |= hosts_.try_emplace(info.id, info).second;
-  if (copied_) return;
+  if (copied_ || !has_membership) return;
   if (node_.now() >= give_up_at_) {
     source_ = host.info.id;
     packed_.clear();

@@ -33,7 +33,7 @@ class RosterFetch {
  public:
   explicit RosterFetch(Node& node) : node_(node) {}
 
-  void on_heartbeat(Peer& host);
+  void on_heartbeat(Peer& host, bool has_membership);
   void on_piece(Peer& from, const msg::Roster& piece);
   // Null if nothing has changed. It may lack hosts, and so has no revision; nor has it steering or claims.
   std::shared_ptr<const Membership> take_news();

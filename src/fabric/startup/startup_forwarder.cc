@@ -64,7 +64,7 @@ struct StartupForwarder::Speaker {
     node.clocks.adopt(beat.clock);
     heard = std::max(heard, beat.known);
     const bool is_stranded = lacks_help() && !has_read_etcd() && has_run_for(kMonitorsSpeakWithin);
-    if (is_stranded && beat.host && beat.known != Revision::kNone) roster.on_heartbeat(from);
+    if (is_stranded && beat.host) roster.on_heartbeat(from, /*has_membership=*/beat.known != Revision::kNone);
   }
   void on(Peer& from, const msg::Plea& plea) {
     if (node.peers.membership() == nullptr) return;
@@ -134,6 +134,7 @@ struct StartupForwarder::Speaker {
   Revision hosts_known_at() const {
     return has_read_etcd() ? node.peers.membership()->revision : roster.complete_at();
   }
+  bool knows_every_host() const { return hosts_known_at() != Revision::kNone && hosts_known_at() >= heard; }
   bool has_read_etcd() const {
     return node.peers.membership() != nullptr && node.peers.membership()->revision != Revision::kNone;
   }
@@ -203,7 +204,7 @@ struct StartupForwarder::Speaker {
     routes.tick();
     refusals.tick();
     may_reset = is_alone() && places.hears_every_site();
-    may_reset ? stuck.tick() : stuck.forget_all();
+    may_reset ? stuck.tick(knows_every_host()) : stuck.forget_all();
     const bool reprieves = vacancy.hold(node.now());
     const bool asks = reprieves || (fetches_routes() && has_run_for(kMonitorsSpeakWithin));
     asks ? places.ask_around(reprieves) : places.forget_all();

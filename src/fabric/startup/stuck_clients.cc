@@ -76,13 +76,15 @@ Duration StuckClients::note_resend(const Packet& packet, Time received) {
   return ++resends.count >= kFewestResends ? received - resends.first_at : Duration{};
 }
 
-void StuckClients::search() {
+void StuckClients::search(bool knows_every_host) {
   for (size_t left = sought_.size(); left > 0; --left, sought_.pop_front()) {
     const Flow flow = sought_.front();
     const auto client = clients_.find(flow);
     if (client == clients_.end() || !client->second.is_sought) continue;
     if (!routes_.ask_every_host(flow)) return;
-    if (++client->second.searches < kSearches) sought_.push_back(flow);
+    uint32_t& searches = client->second.searches;
+    searches = knows_every_host ? searches + 1 : 0;
+    if (searches < kSearches) sought_.push_back(flow);
   }
 }
 
@@ -91,14 +93,14 @@ void StuckClients::on_kernel_echo(const KernelEcho& echo) {
   if (host != hosts_.end()) host->second.stall.on_answer(echo, node_.clocks);
 }
 
-void StuckClients::tick() {
+void StuckClients::tick(bool knows_every_host) {
   if (sweeps_.due(node_.now())) {
     absl::erase_if(clients_, [&](const auto& one) {
       return node_.now() - one.second.last_at > kLongestBackOff + kMargin;
     });
   }
   if (!questions_.due(node_.now())) return;
-  search();
+  search(knows_every_host);
   std::erase_if(hosts_, [&](const auto& one) { return has_answered(one.first, one.second.asked_at); });
   for (auto& [id, host] : hosts_) {
     routes_.ask_host(host.flow, id);

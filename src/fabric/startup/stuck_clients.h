@@ -1,7 +1,7 @@
 // While no forwarder is registered, no host is declared dead. A host that a startup forwarder does not hear
 // may still be serving its clients, so a TCP client is reset only once its own resends show that it is not.
 // A route may be missing only because its list was lost, or its fetcher is dead, so every host is asked
-// first.
+// first. While it may not know of them all, such a client waits.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,7 +20,7 @@ class StuckClients {
   // Whether it has answered the packet with a RST. Called again and again for one that waits.
   bool resets(const Packet& packet, const Key& key, Time received);
   void on_kernel_echo(const KernelEcho& echo);
-  void tick();
+  void tick(bool knows_every_host);
   void forget_all();
 
  private:
@@ -44,7 +44,7 @@ class StuckClients {
   const SilentHost* watch(NodeId host, const Flow& flow);
   // For how long the client has sent these very bytes.
   Duration note_resend(const Packet& packet, Time received);
-  void search();
+  void search(bool knows_every_host);
 
   Node& node_;
   FetchedRoutes& routes_;

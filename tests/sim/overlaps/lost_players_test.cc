@@ -129,6 +129,43 @@ TEST(NoEtcd, NorAreThoseWhoseRoutesADeadSiblingWouldHaveFetched) {
   EXPECT_EQ(unanswered(stage), 0);
 }
 
+// It knows only the forwarders that have sent it views, so no other site hears of it.
+TEST(NoEtcd, NorAreThoseOfAnAgentThatHasRestartedToo) {
+  for (const SiteId ingress : {1, 2}) {
+    ServedAfar stage(1s);
+    stage.world.plan.saves_etcd = false;
+    stage.stay_at(ingress, {});
+    stage.world.etcd.stop();
+    stage.restart(stage.host());
+    stage.kill_every_forwarder(0ms);
+    stage.run_for(20s);
+    EXPECT_EQ(stage.reset(), 0) << ingress;
+    if (ingress != 2) {
+      stage.world.etcd.start();
+      stage.run_for(2s);
+    }
+    EXPECT_EQ(unanswered(stage), 0) << ingress;
+    EXPECT_EQ(stage.reset(), 0) << ingress;
+  }
+}
+
+TEST(NoEtcd, NorAreThoseOfAHostThatTheirForwardersMembershipLacks) {
+  Plan plan = punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed);
+  plan.saves_etcd = false;
+  Steered stage(plan);
+  stage.world.etcd.add_lag(1, 1h);
+  stage.fleet.add_host(2);
+  stage.stay_at(0, 1s);
+  stage.players.connect_newcomers(48, 1s);
+  stage.run_for(3s);
+  ASSERT_GT(stage.fleet.hosts.back().agent()->status().holds, 0U);
+  stage.stay_at(1, {});
+  stage.world.etcd.lose_leader();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(20s);
+  EXPECT_EQ(stage.reset(), 0);
+}
+
 TEST(NoEtcd, NorAreThoseBehindACutLink) {
   ServedWithoutEtcd stage;
   Network& network = stage.world.network;
@@ -144,6 +181,20 @@ TEST(KnownIssueNoEtcd, ADeadHostsSilentClientsAreResetThoughEveryForwarderHasRes
   stage.host().power_off();
   stage.run_for(5s);
   expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });
+}
+
+// Nothing tells it from the agent that has restarted.
+TEST(KnownIssueNoEtcd, TheClientsOfAHostThatDiesWithEveryForwarderAreReset) {
+  ServedAfar stage(1s);
+  stage.world.plan.saves_etcd = false;
+  stage.world.etcd.stop();
+  stage.host().power_off();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(20s);
+  expect_known_issue("not reset", [&] { EXPECT_EQ(stage.open(), 0) << "not reset"; });
+  stage.world.etcd.start();
+  stage.run_for(20s);
+  EXPECT_EQ(stage.open(), 0);
 }
 
 // Site 0 has no way to site 1, whose host it knows to live only by the word of site 5.
