@@ -416,6 +416,7 @@ Entries from before 0.5.0 use these names:
 - [A slow forwarder forgot to tell silent UDP clients](bugs/slow-forwarders-errors.md) (0.5.1)
 - [A silent client that missed its RST after a quick reboot hung](bugs/probe-after-a-reboot.md) (0.5.1)
 - [With every forwarder restarted and no etcd, a dead host's clients hung](bugs/stuck-clients.md) (0.5.1)
+- [A startup forwarder reset the clients of a host that it had never heard of](bugs/unheard-hosts.md) (0.6.0)
 - [A restored table left silent clients waiting](bugs/restored-table-silent-clients.md) (0.5.1)
 
 ### UDP flows
