@@ -4,6 +4,8 @@ A player then asks again, and so do these sockets. A refusal that no hitch expla
 """
 
 import contextlib
+import errno
+import os
 import select
 import socket
 import time
@@ -71,7 +73,8 @@ def repeat_refused_greetings() -> bool:
     for sender, events in events_of([one for one in list(greetings) if one.fileno() >= 0]).items():
         greeting = greetings.pop(sender, None)
         if greeting and events == select.POLLERR and greeting.allow_another():
-            sender.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            if (error := sender.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)) != errno.ECONNREFUSED:
+                raise OSError(error, os.strerror(error))
             socket.socket.send(sender, greeting.datagrams[-1])
             greetings[sender] = greeting
             return True

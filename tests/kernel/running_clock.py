@@ -42,16 +42,28 @@ def excused_s(began: float, ended: float, stood_s: float) -> float:
     return stalls_so_far().during(began, ended) if STRICT else stood_s
 
 
-def watch(parent: int) -> None:
-    tun = os.open("/dev/net/tun", os.O_RDWR)
-    last = time.monotonic()
+def visits(parent: int) -> Iterator[None]:
     for core in itertools.cycle(os.sched_getaffinity(0)):
         if os.getppid() != parent:
             return
         os.sched_setaffinity(0, [core])
         time.sleep(BETWEEN_VISITS_S)
-        if (woken := time.monotonic()) - last > HITCH_S:
-            calm_at.value = woken + AFTERMATH_S
+        yield
+
+
+def watch_for_hitches(parent: int) -> None:
+    """It takes no lock, since a hitch during a wait for one would go unseen."""
+    last = time.monotonic()
+    for _ in visits(parent):
+        if (now := time.monotonic()) - last > HITCH_S:
+            calm_at.value = now + AFTERMATH_S
+        last = now
+
+
+def keep_time(parent: int) -> None:
+    tun = os.open("/dev/net/tun", os.O_RDWR)
+    last = time.monotonic()
+    for _ in visits(parent):
         with contextlib.suppress(OSError):  # It takes the lock before it finds that there is no device.
             fcntl.ioctl(tun, TUNGETIFF, bytes(40))
         now = time.monotonic()
@@ -70,15 +82,18 @@ def watching() -> contextlib.AbstractContextManager[None]:
 
 @contextlib.contextmanager
 def watching_leniently() -> Iterator[None]:
-    watcher = multiprocessing.get_context("fork").Process(target=watch, args=[os.getpid()])
-    watcher.start()
+    fork = multiprocessing.get_context("fork")
+    watchers = [fork.Process(target=job, args=[os.getpid()]) for job in (keep_time, watch_for_hitches)]
+    for watcher in watchers:
+        watcher.start()
     try:
         yield
-        if not watcher.is_alive():
+        if not all(watcher.is_alive() for watcher in watchers):
             raise DeadWatcherError
     finally:
-        watcher.kill()
-        watcher.join()
+        for watcher in watchers:
+            watcher.kill()
+            watcher.join()
         stands_at.value = math.inf
 
 
@@ -114,8 +129,14 @@ def turns(seconds: float, every_s: float) -> Iterator[None]:
         time.sleep(every_s)
 
 
-def rest(seconds: float) -> None:
-    """In running time too, but only one aftermath is added, since the hitches may never end."""
+def for_a_while(seconds: float, every_s: float) -> Iterator[None]:
+    """Like turns(), where that is no deadline. Only one aftermath is added, since hitches may never end."""
     stopwatch, before_s = Stopwatch(), aftermaths_s.value
     while stopwatch.running_s + max(aftermaths_s.value - before_s - AFTERMATH_S, 0) < seconds:
-        time.sleep(0.01)
+        yield
+        time.sleep(every_s)
+
+
+def rest(seconds: float) -> None:
+    for _ in for_a_while(seconds, 0.01):
+        pass

@@ -24,7 +24,7 @@ from one_host import (
     shell,
     wait_for_filter,
 )
-from running_clock import Stopwatch, turns
+from running_clock import Stopwatch, for_a_while, turns
 
 
 @pytest.fixture
@@ -219,7 +219,7 @@ def test_a_host_stays_open_once_its_carrier_is_back(lab: Lab, family: int, gatew
         shell(lab, "router", "ip link set second up")
     wait_until(lambda: fault(lab) == "", "the fault ends")
     with players(lab) as sockets:
-        for _ in turns(2.5, every_s=0.05):
+        for _ in for_a_while(2.5, every_s=0.05):
             assert fault(lab) == ""
             for player in sockets:
                 exchange(player)
