@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator, Mapping
 
 from machines import Machine, until
+from newcomers import Tries, connect_stream
 
 
 class Player(threading.Thread):
@@ -16,7 +17,7 @@ class Player(threading.Thread):
         host, port = address.split(":")
         self.socket = client.socket(kind)
         self.socket.settimeout(30 if kind == socket.SOCK_STREAM else 0.2)
-        self.socket.connect((host, int(port)))
+        connect_stream(self.socket, (host, int(port)))
         self.servers: set[str] = set()
         self.answers = 0
         self.errors: list[OSError] = []
@@ -25,12 +26,15 @@ class Player(threading.Thread):
 
     def run(self) -> None:
         """A UDP player goes on after an error, as most games do."""
+        tries = Tries()
         for number in itertools.takewhile(lambda _: self.plays, itertools.count()):
             try:
                 self.exchange(str(number))
             except OSError as error:
                 if self.socket.type == socket.SOCK_STREAM:
                     self.plays = False
+                elif isinstance(error, ConnectionRefusedError) and not self.answers and tries.allow_another():
+                    continue
                 if not (self.plays and isinstance(error, TimeoutError)):
                     self.errors.append(error)
             time.sleep(0.05)

@@ -15,6 +15,7 @@ import pytest
 from cluster import GAME_IMAGE, PACKAGING, Cluster, Object, is_ready
 from machines import ANYCAST, ETCD, SITES, Sites, until
 from players import Crowd, Player, assert_go_on, playing
+from running_clock import watching
 
 ADDRESS = "flowfabric/address"
 GAME = {"flowfabric/service": "game"}
@@ -56,6 +57,12 @@ GAME_SERVERS = {
         ],
     },
 }
+
+
+@pytest.fixture(scope="module", autouse=True)
+def hitches() -> Iterator[None]:
+    with watching():
+        yield
 
 
 @pytest.fixture(scope="module")
