@@ -150,13 +150,16 @@ class Match:
 
 
 class Player:
-    def __init__(self, lab: Lab, kind: int, port: int, family: int = V4, own_port: int = 0) -> None:
-        self.socket: socket.socket = lab.open(family, kind)
+    def __init__(
+        self, lab: Lab, kind: int, port: int, family: int = V4, own_port: int = 0, knocks: bool = False
+    ) -> None:
+        """One that knocks does not ask again if it is refused after a hitch."""
+        self.socket = lab.open(family, kind)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, own_port != 0)
         self.socket.bind(("", own_port))
         self.greeted_by = TOLD
         with contextlib.suppress(ConnectionError):
-            self.socket.connect((lab.vips[family], port))
+            (self.socket.connect if knocks else self.socket.join)((lab.vips[family], port))
             if kind == TCP:
                 self.greeted_by = read_greeting(self.socket)["number"]
 

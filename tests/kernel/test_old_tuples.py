@@ -44,7 +44,7 @@ def test_a_connection_that_its_target_could_not_tell_apart_is_refused_after_a_re
     first = Player(lab, TCP, 7430, own_port=19_002)
     restart_agent(lab)
     assert first.ask() == match.name
-    assert Player(lab, TCP, 7431, own_port=19_002).ask() == TOLD
+    assert Player(lab, TCP, 7431, own_port=19_002, knocks=True).ask() == TOLD
     assert first.ask() == match.name
 
 
@@ -60,7 +60,7 @@ def test_so_it_is_if_the_server_has_closed_its_half(lab: Lab) -> None:
         with listener.accept()[0] as server:
             server.shutdown(socket.SHUT_WR)
             assert first.recv(1) == b""
-            assert Player(lab, TCP, 7433, own_port=19_003).ask() == TOLD
+            assert Player(lab, TCP, 7433, own_port=19_003, knocks=True).ask() == TOLD
             first.send(b"move")
             assert server.recv(10) == b"move"
 
@@ -86,7 +86,7 @@ def test_nobody_joins_a_match_while_its_release_waits_for_etcd(lab: Lab, match: 
     with ThreadPoolExecutor(1) as thread:
         thread.submit(match.release, 7435)
         wait_until(lambda: player.ask() == TOLD, "the release begins")
-        assert Player(lab, UDP, 7435).ask() == TOLD
+        assert Player(lab, UDP, 7435, knocks=True).ask() == TOLD
 
 
 def test_a_spread_ports_udp_flows_outlive_the_nats_memory(lab: Lab, match: Match) -> None:

@@ -207,7 +207,7 @@ def test_replies_leave_from_several_ports_and_avoid_those_that_the_network_drops
         crowd = [stack.enter_context(lab.open(AF_INET, SOCK_DGRAM)) for _ in range(24)]
         for number, player in enumerate(crowd):
             player.bind((f"203.0.113.{number + 3}", 0))
-            player.connect((lab.vips[AF_INET], ECHO_PORT))
+            player.join((lab.vips[AF_INET], ECHO_PORT))
         wait_until(lambda: ports_in_use() == {own ^ number for number in range(4)}, "all ports are used", 60)
         with at_switch(lab, [HOST], f"udp sport {own ^ 1} drop", name="bundle"):
             wait_until(lambda: own ^ 1 not in ports_in_use(), "the broken port is left")

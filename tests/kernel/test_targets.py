@@ -258,7 +258,7 @@ def test_a_second_connection_that_its_target_could_not_tell_apart_harms_no_first
         for player in (first, second):
             player.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             player.bind(("", 19_001))
-        first.connect((lab.vips[V4], 7309))
+        first.join((lab.vips[V4], 7309))
         with listener.accept()[0] as server:
             with pytest.raises(ConnectionRefusedError):
                 second.connect((lab.vips[V4], 7310))

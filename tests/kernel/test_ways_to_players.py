@@ -42,7 +42,7 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
 def player_at(lab: Lab, address: str) -> socket:
     player: socket = lab.open(AF_INET, SOCK_DGRAM)
     player.bind((address, 0))
-    player.connect((lab.vips[AF_INET], ECHO_PORT))
+    player.join((lab.vips[AF_INET], ECHO_PORT))
     player.settimeout(2)
     return player
 
@@ -198,7 +198,7 @@ def test_a_player_who_is_banned_at_one_address_is_answered(lab: Lab) -> None:
 def test_a_ban_at_one_address_spares_the_players_of_another(lab: Lab) -> None:
     new = ban_at_first_address(lab, "198.18.0.1")
     with lab.open(AF_INET, SOCK_DGRAM, place="router") as player:
-        player.connect((new, ECHO_PORT))
+        player.join((new, ECHO_PORT))
         exchange(player)
 
 
@@ -230,7 +230,7 @@ def test_the_players_of_a_filtered_address_go_to_another_host(lab: Lab) -> None:
     with filtered_address(lab) as new:
         for _ in range(40):
             with nobody_ended(), lab.open(AF_INET, place="router") as player:
-                player.connect((new, ECHO_PORT))
+                player.join((new, ECHO_PORT))
 
 
 def add_many_services(lab: Lab) -> None:
