@@ -23,6 +23,7 @@ from harness import (
     receive_exactly,
     wait_until,
 )
+from newcomers import Tries, events_of
 from one_host import (
     HOST,
     add_setting,
@@ -34,6 +35,7 @@ from one_host import (
     restart_agent,
     shell,
 )
+from running_clock import Stopwatch
 from source_checks import at_switch, no_anycast_source
 
 ETH_P_ALL = 3
@@ -141,31 +143,46 @@ def test_a_forged_or_old_tunnel_is_not_sent_on(lab: Lab) -> None:
         lab.open(AF_INET, SOCK_DGRAM, place="router") as forger,
     ):
         wait_for_kernels(lab, lambda: play([player]), replies=10)
-        capture.setblocking(False)
-        with pytest.raises(BlockingIOError):
-            while True:
+        exit_address = socket.inet_aton(lab.info["forwarders"][1]["address"])
+
+        def answers_to(data: bytes) -> Iterator[bool]:
+            while readable([player], 0.2):
+                yield player.recv(99) == data
+
+        def copy_a_tunnel() -> tuple[bytes, bytearray] | None:
+            """A true copy that passes shows that the forgeries reach the exit."""
+            while events_of([capture]):
                 capture.recv(1)
-        capture.settimeout(10)
-        player.send(b"genuine")
-        assert player.recv(99) == b"genuine"
-        while not ((seen := capture.recv(2000)).endswith(b"genuine") and seen[OUTER_BYTES] == REPLY_MARKER):
-            pass
-        seen_at = time.monotonic()
-        forger.connect((socket.inet_ntoa(seen[16:20]), int.from_bytes(seen[22:24])))
-        tunnel = bytearray(seen[OUTER_BYTES:])
-        tunnel[HEADER_BYTES + 26 : HEADER_BYTES + 28] = bytes(2)  # Its checksum was left to the card.
-        forger.send(tunnel)
-        assert player.recv(99) == b"genuine", "a true copy shows that the forgeries reach the exit"
+            player.send(data := TRIAL + os.urandom(8))
+            if not any(answers_to(data)):
+                return None
+            while events_of([capture]):
+                seen = capture.recv(2000)
+                if seen.endswith(data) and seen[OUTER_BYTES] == REPLY_MARKER and seen[16:20] == exit_address:
+                    forger.connect((socket.inet_ntoa(exit_address), int.from_bytes(seen[22:24])))
+                    tunnel = bytearray(seen[OUTER_BYTES:])
+                    tunnel[HEADER_BYTES + 26 : HEADER_BYTES + 28] = bytes(2)  # A checksum, left to the card.
+                    forger.send(tunnel)
+                    return (data, tunnel) if any(answers_to(data)) else None
+            return None
+
+        # After a hitch, a reply may go sealed or by another exit, and a true copy may be too old.
+        tries = Tries()
+        while not (copied := copy_a_tunnel()):
+            assert tries.allow_another(), "no true copy has passed"
+        seen_at, (genuine, tunnel) = time.monotonic(), copied
 
         def assert_dropped(forgeries: list[bytearray]) -> None:
             def dropped() -> int:
                 counters = lab.forwarder_statuses(1)[0]["counters"]["dropped_datagrams"]
                 return counters["unauthenticated"] + counters["misaddressed"]
 
-            before = dropped()
+            stopwatch, due = Stopwatch(), dropped() + len(forgeries)
             for forgery in forgeries:
                 forger.send(forgery)
-            wait_until(lambda: dropped() == before + len(forgeries), "the exit has dropped them all")
+            wait_until(lambda: dropped() >= due, "the exit has dropped them all")
+            assert dropped() == due or stopwatch.met_hitch  # The host's own tunnels may then be too old.
+            assert not any(answers_to(genuine))
 
         ends = range(HEADER_BYTES + 12, HEADER_BYTES + 24)
         places = [*range(4, HEADER_BYTES), *ends]

@@ -39,10 +39,16 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
         yield running
 
 
-def player_at(lab: Lab, address: str) -> socket:
-    player: socket = lab.open(AF_INET, SOCK_DGRAM)
+def give_the_host(seconds: float) -> None:
+    """A deadline, and so wholly in running time."""
+    for _ in turns(seconds, every_s=0.01):
+        pass
+
+
+def player_at(lab: Lab, address: str, knocks: bool = False) -> socket:
+    player = lab.open(AF_INET, SOCK_DGRAM)
     player.bind((address, 0))
-    player.join((lab.vips[AF_INET], ECHO_PORT))
+    (player.connect if knocks else player.join)((lab.vips[AF_INET], ECHO_PORT))
     player.settimeout(2)
     return player
 
@@ -140,7 +146,7 @@ def test_a_player_in_a_hosts_blackhole_is_answered(lab: Lab) -> None:
 def demand_answers(lab: Lab, address: str, patience_s: float = 2) -> None:
     """For newcomers from that address. They come for so long that no passing fault can refuse them all."""
     for _ in turns(5, 0.1):
-        with served_or_refused(), player_at(lab, address) as player:
+        with served_or_refused(), player_at(lab, address, knocks=True) as player:
             player.settimeout(patience_s)
             exchange(player)
 
@@ -160,7 +166,10 @@ def test_one_whose_servers_mark_leads_round_the_blackhole_goes_on(lab: Lab) -> N
     route_by_marks(lab)
     shell(lab, HOST, "ip route add blackhole 203.0.113.128/25")
     let_nodes_look()
-    with lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server, player_at(lab, "203.0.113.130") as player:
+    with (
+        lab.open(AF_INET, SOCK_DGRAM, place=HOST) as server,
+        player_at(lab, "203.0.113.130", knocks=True) as player,
+    ):
         server.setsockopt(SOL_SOCKET, SO_MARK, 9)
         server.bind((lab.vips[AF_INET], OWN_PORT))
         player.connect(server.getsockname())
@@ -173,7 +182,7 @@ def test_one_whose_servers_mark_leads_round_the_blackhole_goes_on(lab: Lab) -> N
 @pytest.mark.xfail(strict=True, raises=SilenceError, reason="docs/known-issues/blackholed-players.toml")
 def test_known_issue_a_later_blackhole_ends_a_flow_though_the_host_routes_by_marks(lab: Lab) -> None:
     route_by_marks(lab)
-    with player_at(lab, "203.0.113.130") as player:
+    with player_at(lab, "203.0.113.130", knocks=True) as player:
         exchange(player)
         shell(lab, HOST, "ip route add blackhole 203.0.113.128/25")
         with served_or_refused():
@@ -257,7 +266,7 @@ def test_a_host_of_many_services_soon_leaves_four_exits_that_check_every_source(
         restart_agent(lab)
         add_many_services(lab)
         with at_switch(lab, [f"forwarder 1 {number}" for number in range(4)], EVERY_SOURCE):
-            rest(6)
+            give_the_host(6)
             assert fault(lab) == ""
             for number in range(100, 116):
                 with player_at(lab, f"203.0.113.{number}") as player:
@@ -270,7 +279,7 @@ def test_all_are_served_if_one_of_two_exits_is_behind_a_source_check(tmp_path: P
         for exit_number in range(2):
             wait_until(lambda: fault(lab) == "", "the host is in order")
             with at_switch(lab, [f"forwarder 1 {exit_number}"], no_anycast_source(lab)):
-                rest(3.5)
+                give_the_host(3.5)
                 for number in range(100, 116):
                     with player_at(lab, f"203.0.113.{number}") as player:
                         exchange(player)
@@ -281,7 +290,7 @@ def test_a_filtered_exit_is_left_though_only_one_site_is_sound(tmp_path: Path) -
         one_host_lab(tmp_path, SMALLEST_TOPOLOGY + 'replies = "forwarder"') as lab,
         at_switch(lab, ["forwarder 1 0", "forwarder 2 0"], no_anycast_source(lab)),
     ):
-        rest(3)
+        give_the_host(3)
         demand_answers(lab, "203.0.113.100", patience_s=0.5)
 
 
