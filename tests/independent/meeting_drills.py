@@ -10,7 +10,7 @@ from pathlib import Path
 
 from plans import Author, Plan, add_faults, make_topology, make_traffic
 
-SLOW = 2
+SLOW = "auto"
 SITES = 6
 
 
@@ -118,7 +118,7 @@ def keep_moving(program: Path, drill: subprocess.Popen[bytes], folder: Path, dic
 
 def run_meeting(program: Path, plan: Plan, folder: Path) -> list[tuple[bool, str]]:
     (folder / "scenario.toml").write_text(plan.toml())
-    command = [program, "drill", folder / "scenario.toml", "--slow", str(SLOW)]
+    command = [program, "drill", folder / "scenario.toml", "--slow", SLOW]
     command += ["--report", folder / "report.json", "--history", folder]
     with (folder / "drill.log").open("w") as log:
         drill = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | {"TMPDIR": str(folder)})
