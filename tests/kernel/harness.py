@@ -18,9 +18,9 @@ import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
-from lost_datagrams import note_received, note_sent, repeat_those_lost_in_a_hitch
+from lost_datagrams import OVERDUE_AFTER_S, note_received, note_sent, send_again, those_that_met_a_hitch
 from newcomers import Greeting, connect_stream, events_of, greetings, note_arrival, repeat_refused_greetings
-from running_clock import Stopwatch, rest
+from running_clock import Stopwatch, for_a_while, rest
 from stalls import STRICT
 
 HERE = Path(__file__).parent
@@ -110,10 +110,19 @@ class LabSocket(socket.socket):
         return super().sendto(data, *flags_and_address)
 
     def wait_for_data(self) -> None:
-        if not self.timeout or readable([self], self.timeout):
+        def comes_within(seconds: float) -> bool:
+            return any(readable([self], 0) for _ in for_a_while(seconds, 0))
+
+        if not self.timeout or readable([self], 0):
             return
-        is_due = self.type == socket.SOCK_DGRAM and self.timeout >= USUAL_TIMEOUT_S
-        if not (is_due and repeat_those_lost_in_a_hitch(self.timeout) and readable([self], self.timeout)):
+        stopwatch = Stopwatch()
+        if self.type == socket.SOCK_DGRAM and self.timeout >= USUAL_TIMEOUT_S:
+            if comes_within(OVERDUE_AFTER_S):
+                return
+            if (lost := those_that_met_a_hitch()) and not comes_within(self.timeout - OVERDUE_AFTER_S):
+                send_again(lost)
+                stopwatch = Stopwatch()
+        if not readable([self], self.timeout - stopwatch.running_s):
             raise TimeoutError
 
     def recv(self, size: int) -> bytes:

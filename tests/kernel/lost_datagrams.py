@@ -9,11 +9,11 @@ import dataclasses
 import socket
 import weakref
 
-from running_clock import Stopwatch, running_time
+from running_clock import Stopwatch
 from stalls import STRICT
 
 LONGEST_BURST = 32
-AWAITED_WITHIN_S = 1  # An older one may have been meant to be lost.
+OVERDUE_AFTER_S = 1  # One that is twice as old may have been meant to be lost.
 
 
 @dataclasses.dataclass
@@ -43,16 +43,17 @@ def note_received(receiver: socket.socket, data: bytes) -> None:
     on_their_way.pop(receiver, None)
 
 
-def repeat_those_lost_in_a_hitch(waited_s: float) -> bool:
-    """Returns whether there were any."""
-    earliest = running_time() - waited_s - AWAITED_WITHIN_S
-    lost = [
+def those_that_met_a_hitch() -> list[tuple[socket.socket, Sent]]:
+    """To be asked when they are overdue, so that no later hitch counts."""
+    return [
         (sender, sent)
         for sender, queue in list(on_their_way.items())
         for sent in queue
-        if sender.fileno() >= 0 and sent.since.began_running_at >= earliest and sent.since.met_hitch
+        if sender.fileno() >= 0 and sent.since.running_s < 2 * OVERDUE_AFTER_S and sent.since.met_hitch
     ]
+
+
+def send_again(lost: list[tuple[socket.socket, Sent]]) -> None:
     for sender, sent in lost:
         print("a datagram is sent again after a hitch")
         socket.socket.sendto(sender, sent.data, sent.address or sender.getpeername())
-    return bool(lost)

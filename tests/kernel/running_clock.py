@@ -130,9 +130,9 @@ def turns(seconds: float, every_s: float) -> Iterator[None]:
 
 
 def for_a_while(seconds: float, every_s: float) -> Iterator[None]:
-    """Like turns(), where that is no deadline. Only one aftermath is added, since hitches may never end."""
-    stopwatch, before_s = Stopwatch(), aftermaths_s.value
-    while stopwatch.running_s + max(aftermaths_s.value - before_s - AFTERMATH_S, 0) < seconds:
+    """Like turns(), where that is no deadline. Aftermaths add only so much, since hitches may never end."""
+    stopwatch, limit_s = Stopwatch(), aftermaths_s.value + AFTERMATH_S + 2 * seconds
+    while stopwatch.running_s + max(aftermaths_s.value - limit_s, 0) < seconds:
         yield
         time.sleep(every_s)
 

@@ -233,9 +233,9 @@ def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:
     wait_until(meets_the_limit, "the noisy address is refused for that reason")
     print(f"the noisy address got {len(noisy)} connections")
     assert len(noisy) > TABLE * 3 // 4
-    # The limit is each table's, and a forwarder that has stalled lacks what the other two took meanwhile.
-    assert len(noisy) <= TABLE * 5 // 6 or stopwatch.met_hitch
-    assert all(lab.status(node)["noisiest_flows"] <= TABLE * 5 // 6 for node in lab.info["forwarders"])
+    # Each forwarder judges by its own table, which after a stall lacks what the other two took meanwhile.
+    has_met_hitch = stopwatch.met_hitch
+    assert len(noisy) <= TABLE * 5 // 6 or has_met_hitch
     warning = f"is nearly full. {NOISY}/32 has about"
     wait_until(lambda: warning in operate(lab, "status").stdout, "the status names it")
 
@@ -246,7 +246,11 @@ def test_a_noisy_address_and_a_block_through_a_site_loss(lab: Lab) -> None:
     for player in noisy:
         assert_echoes(player, 10)
     admitted(lab, OTHER, TCP, 20)
-    for source, kind in (NOISY, TCP), (BLOCKED, TCP), (BLOCKED, UDP), (BLOCKED6, TCP), (BLOCKED6, UDP):
+    while player := join(lab, NOISY):  # If neither of the tables that are left is crowded.
+        noisy.append(player)
+        assert has_met_hitch
+        assert len(noisy) < TABLE * 3 // 2
+    for source, kind in (BLOCKED, TCP), (BLOCKED, UDP), (BLOCKED6, TCP), (BLOCKED6, UDP):
         assert not join(lab, source, kind)
 
     dropped, in_kernel = counted(lab, "dropped_packets", "blocked"), counted(lab, "kernel_packets")

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from socket import AF_INET, SOCK_DGRAM
 
 import pytest
-from harness import Lab
+from harness import Lab, readable, wait_until
 from one_host import HOST, one_host_lab
 from running_clock import Stopwatch
 
@@ -39,14 +39,14 @@ def test_with_more_udp_flows_than_the_kernel_remembers_a_fresh_answer_has_the_ri
     service, sources = (lab.vips[AF_INET], 7200), collections.Counter()
     stopwatch = Stopwatch()
     with contextlib.ExitStack() as stack:
-        server = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM, place=HOST))
+        server = stack.enter_context(lab.inside(HOST, lambda: socket.socket(AF_INET, SOCK_DGRAM)))
         crowd = lab.inside("client", lambda: [socket.socket(AF_INET, SOCK_DGRAM) for _ in range(560)])
         for each in (server, *map(stack.enter_context, crowd)):
             each.setsockopt(socket.SOL_SOCKET, buffer_force, 1 << 22)
             each.bind(("", service[1] if each is server else 0))
             each.settimeout(1)
         resting = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM))
-        resting.sendto(b"join", service)
+        wait_until(lambda: resting.sendto(b"join", service) and readable([server], 1), "it has joined")
         resting_at = server.recvfrom(10)[1]
         for player in [player for player in crowd for _ in range(3)] + crowd * 3:
             for source in from_each:

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import re
+import select
 import subprocess
 import time
 from collections.abc import Iterator
@@ -237,7 +238,6 @@ def test_no_first_datagram_comes_twice_through_a_forwarder_that_has_just_woken(l
     with contextlib.ExitStack() as stack:
         server = stack.enter_context(lab.open(AF_INET, SOCK_DGRAM, place=HOST))
         server.bind(("", 7300))
-        server.settimeout(1)
         senders = collections.Counter()
         for _ in range(4):
             crowd = [stack.enter_context(lab.connect(AF_INET, SOCK_DGRAM, port=7300)) for _ in range(30)]
@@ -246,9 +246,8 @@ def test_no_first_datagram_comes_twice_through_a_forwarder_that_has_just_woken(l
             for player in crowd:
                 player.send(b"join")
                 time.sleep(0.005)
-            with contextlib.suppress(TimeoutError):
-                while True:
-                    senders[server.recvfrom(10)[1]] += 1
+            while select.select([server], [], [], 1)[0]:
+                senders[server.recvfrom(10)[1]] += 1
     assert set(senders.values()) == {1}
 
 

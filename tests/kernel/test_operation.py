@@ -66,6 +66,7 @@ def assert_leaves_and_returns(
             begun = thread.submit(play_fault, fault_ms)
             while not begun.done() or time.monotonic() < stopwatch.began_at + fault_ms / 1000 + 1:
                 if uses(forwarders(lab) - gone) and is_away():
+                    begun.result()
                     return True
         begun.result()
         assert stopwatch.met_hitch, f"the router never left {gone}"

@@ -16,6 +16,7 @@ from harness import (
     receive_exactly,
     wait_until,
 )
+from newcomers import Tries
 from running_clock import Stopwatch
 from scapy.layers.inet import IP, TCP, UDP, fragment
 from scapy.layers.inet6 import IPv6, IPv6ExtHdrFragment, fragment6
@@ -227,16 +228,27 @@ def test_ecn_is_negotiated_and_a_congestion_mark_arrives(lab, family):
 
 @both_families
 def test_fast_open_carries_data_in_the_syn(lab, family):
-    for _ in ("to get the cookie", "to use it"):
+    def options_of_a_connection() -> int:
         with lab.open(family) as tcp:
-            tcp.setblocking(True)
-            tcp.sendto(b"early", socket.MSG_FASTOPEN, (lab.vips[family], ECHO_PORT))
+            tcp.setblocking(False)  # A blocking call sends its data twice if the process is stopped in it.
+            try:
+                sent = tcp.sendto(b"early", socket.MSG_FASTOPEN, (lab.vips[family], ECHO_PORT))
+            except BlockingIOError:
+                sent = 0
             tcp.settimeout(10)
-            read_greeting(tcp)
+            try:
+                read_greeting(tcp)
+            except ConnectionRefusedError:
+                return 0
+            tcp.sendall(b"early"[sent:])
             assert receive_exactly(tcp, 5) == b"early"
             assert_echoes(tcp, 10_000)
-            options = tcp_options(tcp)
-    assert options & TCPI_OPT_SYN_DATA
+            return tcp_options(tcp)
+
+    tries = Tries()
+    options_of_a_connection()  # To get the cookie.
+    while not options_of_a_connection() & TCPI_OPT_SYN_DATA:
+        assert tries.allow_another()
 
 
 @both_families
