@@ -21,7 +21,7 @@ These are sums of the compile times in ninja's log, one run each, on a machine t
 With both, the product takes about 7 core-minutes, and 10 with the lab.
 
 We expected precompiled headers to halve the units' time again. They gave under a tenth, since a unit parses its headers only once anyway, and what is left is instantiation and optimisation. The lab has none.
-The tests are the other way round. Their files have many private fixtures of the same names, so they stay apart, and a precompiled `stage.h` or `wired_fabric.h` takes two fifths off.
+The tests are the other way round. Their files have many private fixtures of the same names, so they stay apart, and a precompiled `stage.h` or `wired_fabric.h` takes two fifths off. The largest [became units later](ci-time.md#thirty-five-minutes).
 
 ## What it cost
 
