@@ -17,4 +17,8 @@ In seeds 400022138 and 400022375 an isolated site's flows got them just after `r
 Seed 400023775, of the kind `long`, was a wrong reset. A startup forwarder's roster has only the hosts that have beaten to it, and an agent that has started without etcd beats only to those that have spoken to it.
 So "every host" had denied a tuple whose host was never asked. It [now demands a complete roster](unheard-hosts.md).
 
+In seed 500001123 two sites were cut off before a UDP flow's route had spread. A late datagram on the other side met a vote that was 0.9 s old, passed for a new flow's second try, and drew an error at the verdict.
+An earlier try no longer counts if its host was heard for long after it. That moved the error from 1.0 to 1.75 s after the datagram, as for a flow whose route is known. This seed's router is slower still, so it remains
+as the known issue `udp-visit-across-a-split`. To wait for the next datagram would cure it, and make the refusals of new flows on such tuples late.
+
 Seed 400001843 was the judge's fault. It kept the roll in 16 bits, so with 31 sites it missed that a majority had lost the host.

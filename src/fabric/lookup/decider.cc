@@ -78,6 +78,15 @@ void count_earlier_try(Case& open_case) {
   since = *tried_at;
 }
 
+// But if that try's host was heard for long afterwards, it has most likely answered, and only its route has
+// been lost in the split. An early error could end the flow there.
+Time owed_since(const Case& open_case, const Facts& facts, Time now) {
+  const Time since = open_case.attempt->since;
+  if (facts.sites_lost < 2 || !facts.silence || since != open_case.proposed_at()) return since;
+  const bool had_time = now - since - facts.silence->outage() > 3 * facts.longest_trip + kSuspectAfter;
+  return had_time ? std::max(since, open_case.opened_at) : since;
+}
+
 }  // namespace
 
 void Decider::pursue(Case& open_case) {
@@ -142,8 +151,8 @@ Facts Decider::facts_of(const Case& open_case) const {
     const bool has_packet = std::ranges::any_of(open_case.backlog.packets(), [&](const Backlog::Kept& kept) {
       return now - kept.received < oldest_for_round(seats_, open_case);
     });
-    facts.new_flow = {now - attempt->since, attempt->failure.has_value(), may_win_round(open_case, *attempt),
-                      has_packet};
+    facts.new_flow = {now - owed_since(open_case, facts, now), attempt->failure.has_value(),
+                      may_win_round(open_case, *attempt), has_packet};
   }
   // A starved process's awake clock is slow, but routers and deadlines go by real time.
   const Duration watched = node_.clocks.awake() - open_case.opened_awake_at;

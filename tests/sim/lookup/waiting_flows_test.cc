@@ -2,6 +2,7 @@
 // error. It waits, and goes on when the split ends.
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/sim/mending.h"
 #include "tests/sim/steered.h"
 
@@ -94,6 +95,41 @@ TEST(WaitingFlows, ANewOneThatNoHostCanHaveIsStillRefusedInTime) {
   stage.set_split(2, true);
   stage.run_for(400ms);
   EXPECT_EQ(stage.newcomers_refused(), 48U);
+}
+
+// A flow is served in site 3, which is then cut off with site 4. It sends to the other side for a moment.
+struct VisitAcrossASplit : Steered {
+  explicit VisitAcrossASplit(bool loses_route)
+      : Steered(punctual_plan({1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kMixed)) {
+    place_in(3);
+    stay_at(3, {});
+    flow = &players.connect_newcomers(1, 100ms).front()->connection();
+    while (flow->server == nullptr && !flow->ended) run_for(20us);
+    if (loses_route) lag(3, Channel::kTable, 1h);
+    run_for(700ms);
+    EXPECT_TRUE(flow->established);
+    set_split(3, true);
+    stay_at(1, 150ms);
+    stay_at(3, {});
+  }
+
+  const Connection* flow;
+};
+
+// With no route at the homes, the visit looks like a new flow's second try.
+TEST(WaitingFlows, AVisitAcrossASplitDrawsNoErrorBeforeTheRouterShouldHaveLeft) {
+  for (const bool loses_route : {false, true}) {
+    VisitAcrossASplit stage(loses_route);
+    stage.run_for(1400ms);
+    EXPECT_FALSE(stage.flow->ended) << loses_route;
+  }
+}
+
+TEST(KnownIssueResets, AUdpFlowThatVisitsTheMajorityInASplitGoesOn) {
+  VisitAcrossASplit stage(/*loses_route=*/false);
+  stage.world.findings.collect();
+  stage.run_for(3s);
+  expect_known_issue("was ended", [&] { EXPECT_FALSE(stage.flow->ended) << "it was ended"; });
 }
 
 }  // namespace
