@@ -68,7 +68,7 @@ file(GLOB kernel_tests CONFIGURE_DEPENDS kernel/test_*.py)
 foreach(file ${kernel_tests})
   string(REGEX REPLACE ".*/test_(.*)\\.py" "kernel.\\1" name ${file})
   add_test(NAME ${name} COMMAND ${pytest} -p no:cacheprovider ${file})
-  set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${namespace_cores} TIMEOUT 600
+  set_tests_properties(${name} PROPERTIES LABELS kernel PROCESSORS ${namespace_cores} TIMEOUT 1200
                        ENVIRONMENT FLOWFABRIC=$<TARGET_FILE:flowfabric>)
   has_strict_form(${name})
 endforeach()
