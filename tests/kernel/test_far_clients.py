@@ -14,6 +14,7 @@ from harness import ECHO_PORT, Lab, processes_that_mention, readable, receive_ex
 from running_clock import turns
 from stalls import STRICT
 
+# With 260 ms between the sites, or a router of 280 ms, the second is often missed: journal/stolen-cores.md.
 SITE_RTT_MS = 130
 ACCESS_RTT_MS = 155
 WAY_S = (SITE_RTT_MS + ACCESS_RTT_MS) / 2000
