@@ -353,6 +353,7 @@ Entries from before 0.5.0 use these names:
 - [The kernel's deadline tests become strict in CI](strict-kernel-tests.md) (0.6.0)
 - [The real-time tests get a strict form](strict-tests.md) (0.5.1)
 - [CI's drills hold the promises' own limits](strict-drills.md) (0.6.0)
+- [Kernel tests on a machine that loses half of its cores' time](stolen-cores.md) (0.6.0)
 
 ## Reports of bugs
 
