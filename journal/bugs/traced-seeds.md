@@ -21,4 +21,7 @@ In seed 500001123 two sites were cut off before a UDP flow's route had spread. A
 An earlier try no longer counts if its host was heard for long after it. That moved the error from 1.0 to 1.75 s after the datagram, as for a flow whose route is known. This seed's router is slower still, so it remains
 as the known issue `udp-visit-across-a-split`. To wait for the next datagram would cure it, and make the refusals of new flows on such tuples late.
 
+In seed 500011190 the homes lost their votes while a host was in its grace. Their rebuild passed over that host, so they named nobody for its tuples, and the grace did not apply.
+Applying it was not enough: on the host's return the same stale answers reset its clients. Such a lookup now needs the hosts' own denials too. `Grace.OutlastsTheLossOfEveryVote` had both resets.
+
 Seed 400001843 was the judge's fault. It kept the roll in 16 bits, so with 31 sites it missed that a majority had lost the host.

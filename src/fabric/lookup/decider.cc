@@ -87,6 +87,13 @@ Time owed_since(const Case& open_case, const Facts& facts, Time now) {
   return had_time ? std::max(since, open_case.opened_at) : since;
 }
 
+// A home whose rebuild waits for a dead host knows only the others' tuples, and that host may be in its
+// grace.
+bool may_be_a_spared_hosts(const Node& node, const Case& open_case) {
+  return open_case.rebuild_waits() && node.services.grace_of(open_case.key.flow) > Duration{} &&
+         open_case.candidates(node) == Candidates::kNone;
+}
+
 }  // namespace
 
 void Decider::pursue(Case& open_case) {
@@ -170,6 +177,9 @@ Facts Decider::facts_of(const Case& open_case) const {
 // silence began, with the route lost in a cut. Where the homes cannot say who has a tuple, any host may.
 Duration Decider::spared_for(const Case& open_case, const Facts& facts) const {
   const Flow& flow = open_case.key.flow;
+  // Once that host is back, it has to be asked.
+  if (may_be_a_spared_hosts(node_, open_case))
+    return facts.hosts_answered ? ff::spared_for(node_, flow, dates_.latest()) : kSuspectAfter;
   if (facts.candidates == Candidates::kNone)
     return facts.homes_answered ? Duration{} : ff::spared_for(node_, flow, dates_.latest());
   if (facts.new_flow && !facts.routed) {
@@ -226,6 +236,7 @@ bool Decider::drop_unanswerable(Case& open_case) {
 
 // A new flow may have no time to learn that the homes lag.
 bool Decider::needs_hosts(const Case& open_case) const {
+  if (may_be_a_spared_hosts(node_, open_case)) return true;
   const ShardId shard = open_case.key.shard;
   if (limits_.has_backlog() && !open_case.attempt && node_.peers.has_quorum() &&
       seats_.live_voters(shard).size() >= seats_.panel(shard).majority())

@@ -1,6 +1,7 @@
 // A service's `reset_after_ms`: a shorter outage resets nobody, and a dead host's clients hear within a
 // second of it.
 #include "tests/sim/stage.h"
+#include "tests/sim/unanswered.h"
 
 namespace ff::lab::sim {
 namespace {
@@ -67,6 +68,28 @@ TEST(Grace, AHostsCutOfEightSecondsResetsNobody) {
   Patient stage;
   stage.unplug_host_for(8s);
   stage.expect_nobody_reset();
+}
+
+// The rebuilt homes know only the living hosts' tuples.
+TEST(Grace, OutlastsTheLossOfEveryVote) {
+  for (const bool returns : {true, false}) {
+    Plan plan = Patient::plan_of({1, 1, 1}, kResetAfter);
+    plan.ledgers = false;
+    Patient stage(std::move(plan));
+    Process& host = *stage.hosts_of(0).front();
+    returns ? host.set_unplugged(true) : host.power_off();
+    stage.kill_every_forwarder(0ms);
+    stage.run_for(6s);
+    EXPECT_EQ(stage.reset(), 0);
+    if (returns) {
+      host.set_unplugged(false);
+      stage.expect_nobody_reset();
+    } else {
+      stage.run_for(kResetAfter - 6s);
+      EXPECT_EQ(unanswered(stage), 0);
+      EXPECT_GT(stage.reset(), 10);
+    }
+  }
 }
 
 TEST(Grace, TcpGoesOnSoonAfterItThoughItHasBackedOff) {
