@@ -23,5 +23,6 @@ as the known issue `udp-visit-across-a-split`. To wait for the next datagram wou
 
 In seed 500011190 the homes lost their votes while a host was in its grace. Their rebuild passed over that host, so they named nobody for its tuples, and the grace did not apply.
 Applying it was not enough: on the host's return the same stale answers reset its clients. Such a lookup now needs the hosts' own denials too. `Grace.OutlastsTheLossOfEveryVote` had both resets.
+In seed 500013613, of the kind `long`, such homes named only the tuple's earlier host, which was retired. The rule covers that too, and only the seed has tested it.
 
 Seed 400001843 was the judge's fault. It kept the roll in 16 bits, so with 31 sites it missed that a majority had lost the host.

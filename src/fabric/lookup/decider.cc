@@ -90,8 +90,9 @@ Time owed_since(const Case& open_case, const Facts& facts, Time now) {
 // A home whose rebuild waits for a dead host knows only the others' tuples, and that host may be in its
 // grace.
 bool may_be_a_spared_hosts(const Node& node, const Case& open_case) {
-  return open_case.rebuild_waits() && node.services.grace_of(open_case.key.flow) > Duration{} &&
-         open_case.candidates(node) == Candidates::kNone;
+  if (!open_case.rebuild_waits() || node.services.grace_of(open_case.key.flow) == Duration{}) return false;
+  const Candidates candidates = open_case.candidates(node);
+  return candidates == Candidates::kNone || candidates == Candidates::kDead;
 }
 
 }  // namespace
