@@ -12,10 +12,17 @@ from plans import Author, Plan, add_faults, make_topology, make_traffic
 
 SLOW = "auto"
 SITES = 6
+MEMBERS = 5  # Of etcd.
 
 
 def mapped(plan: Plan) -> None:
     plan.topology |= {"copies": 3, "placement": "nearest", "network_map": True, "mapped_wrongly": 0.1}
+
+
+def stop_etcd(plan: Plan, at_ms: int, for_ms: int) -> None:
+    """Members that start at one instant of the slowed clock draw the same time-outs, and elect nobody."""
+    for member in range(MEMBERS):
+        plan.add(at_ms, "control_crash", member=member, restart_after_ms=for_ms - 70 * member)
 
 
 def moves(plan: Plan, sites: list[int]) -> None:
@@ -41,7 +48,7 @@ def moves_in_overlaps(plan: Plan, sites: list[int]) -> None:
 def rebooting(plan: Plan, sites: list[int]) -> None:
     """Nobody can vote, so new players are refused. Open connections must go on."""
     mapped(plan)
-    plan.add(500, "control_crash", member="all", restart_after_ms=15500)
+    stop_etcd(plan, 500, 15500)
     plan.add(1500, "agent_restart", site=sites[0], backend=0)
     plan.add(5000, "forwarder_crash", site="all", forwarder="all", restart_after_ms=0, disk="empty")
     plan.duration_ms = 21000
@@ -61,7 +68,7 @@ def patient(plan: Plan, sites: list[int]) -> None:
 
 def resuming(plan: Plan, sites: list[int]) -> None:
     mapped(plan)
-    plan.add(1000, "control_crash", member="all", restart_after_ms=15000)
+    stop_etcd(plan, 1000, 15000)
     plan.add(2000, "forwarder_crash", site=sites[0], forwarder="all", restart_after_ms=0)
     plan.add(5500, "agent_restart", site=sites[1], backend=0)
     plan.add(8500, "forwarder_crash", site="all", forwarder="all", restart_after_ms=0)
