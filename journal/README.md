@@ -308,6 +308,7 @@ Entries from before 0.5.0 use these names:
 - [The large runs before the trunk](scale-before-the-trunk.md) (0.3.0), superseded by [Running Kestrel whole](kestrel-whole.md)
 - [The soak](soak.md) (0.1.0)
 - [What the soak left behind](soak-traced.md) (0.1.0)
+- [The soak for 0.6.0](soak-0.6.md) (0.6.0)
 
 ### The drill and the simulator
 
@@ -316,6 +317,7 @@ Entries from before 0.5.0 use these names:
 - [The emulated TCP's timeouts and window](emulated-tcp-timeouts.md) (0.3.0)
 - [A drill with an excused miss is not held](excused-is-not-held.md) (0.5.0)
 - [The emulated TCP gets Linux's timers](fair-tcp.md) (0.6.0)
+- [Twenty thousand fresh seeds for 0.6.0](seeds-0.6.md) (0.6.0)
 - [How a drill breaks a fabric](fault-injection.md) (0.1.0)
 - [What the simulator's oracle hid](hidden-by-the-oracle.md) (0.3.0)
 - [The emulated TCP was harsher than Linux](later-of-two-schedules.md) (0.3.0)
