@@ -44,6 +44,7 @@ The kernel's stage takes over a third of a run. It waits far more than it comput
 | The simulator's long tests start first, and the two longest have twice the threads. | They took 202 and 278 s, and ended last. CTest starts a test of two cores only when no test of one is left, so the first began last of all. | Up to 200 s |
 | Four test programs are compiled in units. | A unit against its files alone: `test_sim` 21 s for 47, `test_fabric` 25 for 47, `test_control` 66 for 139. | 45 s |
 | clang-tidy's heap is on huge pages. | Eight files took 48 s for 54. One file had 16,000 page faults for 114,000. | 20 s |
+| The sanitized seeds run beside the sanitized unit tests. | The longest seed ran on alone for over 85 s, after their 116. | 80 s |
 
 Seventeen files of `tests/fabric` have private names that others have too, such as `kIsn`, and stay outside the units.
 
