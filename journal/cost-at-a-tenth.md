@@ -122,3 +122,17 @@ In the thin run the kernel had 56% of a forwarder, and 32 of those points were f
 Slow motion adds sleeps of its own, and 1,440 processes on 32 cores find every cache cold, so real machines would take less.
 
 The targets of 50 and 25 cores allow a forwarder about 100 and 60 µs for each pass, where the floor is 75. So the run showed nothing to mend: [such a fleet pays for being awake](grid.md#what-the-datagrams-are-for).
+
+## The release
+
+[The manual](../docs/reference/performance.md#the-largest-load) has four alternating pairs of 018ee705 and 0.5.1 at a tenth. The later commits change no path that this load takes.
+None of the eight collapsed, so the earlier collapses stay untraced. The cores waited for their host for 28, 1, 0 and 1 s in 0.6.0's runs, and for 72, 8, 0 and 2 s in 0.5.1's.
+
+| | 0.5.1 | 0.6.0 | Target |
+|---|---|---|--:|
+| CPU for a connection-second, µs | 3.89, 3.66, 3.53, 3.72 | 3.19, 2.89, 2.82, 3.08 | 1.9 |
+| Refused | 71,451, 26,525, 21,332, 31,320 | 14,787, 6,503, 6,547, 6,965 | 10,000 |
+| `fabric_delay_ms.p999` | 99, 50, 39, 40 | 217, 167, 174, 186 | 20 |
+| Its worst | 597, 534, 576, 672 | 3,679, 5,173, 2,642, 718 | |
+| The forwarders' worst second, over a calm one | 1.52, 1.58, 1.62, 1.54 | 1.66, 1.73, 1.74, 1.62 | 1.3 |
+| Bytes for a connection | 1,467, 1,451, 1,453, 1,452 | 1,269, 1,260, 1,258, 1,264 | 1,000 |

@@ -79,6 +79,28 @@ We did not compare the grid with a rest that adds as much delay, which would als
 The grid stays off at the load of 1,200 forwarders at a tenth. On a quiet machine, `one-of-1200.toml` then took 0.079 of a core for each forwarder, which would be 95 cores for 1,200. With thin traffic it took 0.039,
 or 57 cores with the agents. Neither run had an older build beside it, so they show the distance from the aims, and no gain.
 
+## Only when short of CPU
+
+That rule had not been timed when [the whole load on 300 forwarders](kestrel-whole.md#the-release-on-both-fleets) came out worse than before. So `fifty.toml` ran in slow motion on an otherwise idle machine, three times each and in turn,
+on commit 0ead80a0 with the rule or the flush before a rest switched off. No answer was wrong.
+
+| `--scale 1.6` | Only when short | Whenever it has many siblings | That, with no flush before a rest |
+|---|--:|--:|--:|
+| Forwarders' CPU seconds | 308, 322, 307 | 271, 273, 271 | 257, 260, 267 |
+| The busiest node, cores | 0.65, 0.66, 0.64 | 0.57, 0.59, 0.58 | 0.55, 0.55, 0.56 |
+| `fabric_delay_ms`: median; p99 | 20; 31 | 24; 37 | 27; 45 |
+| Late | 9, 17, 6 | 10, 9, 9 | 5, 12, 12 |
+
+| `--scale 2.6` | Only when short | Whenever it has many siblings |
+|---|--:|--:|
+| Forwarders' CPU seconds | 452, 429, 421 | 461, 367, 426 |
+| The busiest node, cores | 0.84, 0.88, 0.82 | 0.99, 0.77, 0.80 |
+| Late | 5, 10, 6 | 238, 10, 153 |
+| Seconds that the cores waited for their host | 161, 192, 64 | 573, 240, 259 |
+
+The host took far more from the last column, so that comparison is unfair to it. Still, neither table shows that the rule makes anybody late, and it saves 4 ms. **It stays.**
+Whether it cost the whole run its margin is open, since no forwarder here was full for long.
+
 ## A relay that fails
 
 A lost `Open` costs its client half a second, and a lost datagram of a game is gone. So the sender keeps each parcel until the relay's receipt, and otherwise sends it again directly. Parcels are numbered on the

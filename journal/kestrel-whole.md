@@ -237,8 +237,6 @@ Nobody was misrouted, wrongly reset or left hanging. But 1.4 million were late, 
 [Its table](where-the-time-goes.md#the-fourth-table-1200-forwarders-void) shows the costs all the same. From the third second after the loss, local lookups rose to 18 million a second, so routes were moving.
 We take that for the slow machine's forwarders lowering their routes, and the routers hashing whole sites anew. It was not traced.
 
-Not run at the whole size: two more seeds, the four variants, and 300 forwarders on any later commit than run 26's.
-
 ## The release, on both fleets
 
 **The question.** Run 28 left it open whether 1,200 forwarders carry the whole load through the loss. They need 134 GB, and one machine has 125. Ten machines of 8 cores are the fewest that
@@ -247,3 +245,22 @@ each machine the margin that run 28's had. A second void run would be the last o
 
 The same machines then run 300 forwarders once, with a clock that is 16 times slower, since no valid run of the whole has had the code that is to be released.
 Both together may take 80 core-hours. A run is void by the drill's own rules.
+
+Four of the twelve machines passed the vetting. Both runs were valid, and **neither held.** Nobody was misrouted, wrongly reset or left hanging. They took 56 core-hours together.
+
+| Run | Forwarders | Commit; seed | Clock | Late; only a FIN | Resets late; the last, ms | Refused: in all; in a calm |
+|---|--:|---|--:|--:|--:|--:|
+| 29 | 1,200 | 54476949; 4101 | 28 | 80; 67 | 0; 1,825 | 65,827; 0 |
+| 30 | 300 | 018ee705's nodes and lab; 4102 | 20 | 12,312; 1,340 | 118,430; 2,992 | 601,207; 26,345 |
+
+We gave run 30 a clock of 20 in place of 16, since the hosts had taken 9 to 55% of the CPU that the machines wanted in run 29. In run 30 they took 4 to 67%.
+
+**Run 29 answers the question:** Kestrel's own fleet carries the load with no node full, and misses only by 80 late connections. The four that were listed had moved to the site that is
+343 ms from their server, as in [the twin](one-shut-window.md). It took 110 GB, where run 28 took 134, so it might just have fitted one machine.
+
+**Run 30 is the worst valid run since the first.** Its forwarders used 0.55 of a core in the calm, against 0.46 and 0.47 in runs 25 and 26. [The tables](where-the-time-goes.md#the-fifth-and-sixth-tables-the-release) show two causes, which one run cannot weigh.
+
+1. One machine's forwarders used 0.70 in the calm, and made two thirds of the `busy` refusals. Nothing takes work from a forwarder that is slow but not starved.
+2. Sending took 0.21 of a core, where it had taken 0.13 to 0.15. Since run 26 a calm forwarder does without the grid, and flushes before each rest. [Timed apart,](grid.md#only-when-short-of-cpu) those cost 15% and 4%.
+
+Not run at the whole size: three seeds of one build, the four variants, and real time.

@@ -209,3 +209,52 @@ This is [run 28](kestrel-whole.md#kestrels-own-fleet), on twenty machines. **It 
 | The four after | 41 | 27 | 32 | 92 | 31 | 14 | 55 | 56 |
 
 **Four times the forwarders take two and a half times the CPU,** and three times as much in the loss. So each has only 0.2 of a core more to spare then. The median handshake took 287 ms, and the median reset 1,343.
+
+## The fifth and sixth tables: the release
+
+These are [runs 29 and 30](kestrel-whole.md#the-release-on-both-fleets), on the same ten machines of 8 cores. Both were valid, and neither held.
+
+| | 1,200 forwarders | Its limit | 300 forwarders | Its limit |
+|---|--:|--:|--:|--:|
+| Forwarders in a calm, cores | 355 | 37 | 168 | 15 |
+| Agents in a calm | 86 | 12 | 78 | 12 |
+| Forwarders in the two seconds after the loss | 569 | 35 | 220 | 16 |
+| The lab in a calm | 170 | 12 | 130 | 12 |
+| Real seconds on 80 cores: the timed part; in all | 392; 1,437 | 14; 40 | 280; 975 | 14; 40 |
+| Memory, GB: forwarders; agents; lab | 65; 12; 32 | | 41; 12; 31 | |
+
+| Phase, s: half; 90%; last | 1,200 | 300 | Why the last were last |
+|---|--:|--:|---|
+| Start: forwarders | 5.7; 6.9; 7.2 | 5.3; 6.2; 6.6 | Waiting for etcd. Two fifths of the last tenth were in the farthest site. |
+| Start: agents | 12.1; 13.3; 14.5 | 9.7; 10.9; 12.0 | The same, with 20 of the last 24 there. |
+| Opening | 7.9; 13.9; 16.0 | 7.9; 13.9; 16.1 | The offered rate. |
+| Finding the site suspect | 0.28; 0.33; 0.38 | 0.26; 0.31; 0.35 | Distance from it. |
+| Finding it dead | 1.33; 1.40; 1.44 | 1.35; 1.40; 1.58 | Waiting for the others' word. Of the 300, the last were also the fullest. |
+| Moving: worst added delay | 0.07; 0.60; 1.33 | 0.09; 0.64; 1.61 | TCP's timers on the longest links, and with 300 also full forwarders. |
+| Resetting | 1.35; 1.42; 1.82 | 1.40; 1.64; 2.99 | With 300, more work than cores. |
+| Refusals | 0.84; 1.08; 1.70 | 1.62; 2.52; 6.00 | With 1,200, nine tenths were `timeout` or `dead_host`. With 300, a slower machine. |
+
+| Single requests, ms: typical; slowest 1%; worst | 1,200 | 300 |
+|---|--:|--:|
+| Connecting | 281; 418; 1,803 | 287; 872; 1,952 |
+| A moved packet's delay in the fabric | 23; 55; 4,368 | 32; 350; 6,395 |
+| A bystander's worst added delay | 7.8; 25; 154 | 8.3; 41; 1,459 |
+| A reset | 1,352; 1,434; 1,825 | 1,401; 2,212; 2,992 |
+
+No byte was as late as that worst moved packet, whose cause is still not traced.
+
+| Percent of a core: computing; sending; waiting; the busiest | 1,200: forwarders | Agents | 300: forwarders | Agents |
+|---|--:|--:|--:|--:|
+| Opening | 15; 14; 71; 40 | 16; 13; 71; 36 | 32; 22; 46; 70 | 14; 11; 75; 34 |
+| Calm | 16; 13; 71; 42 | 21; 14; 65; 44 | 34; 21; 45; 76 | 19; 13; 68; 46 |
+| First second of the loss | 35; 27; 38; 80 | 41; 16; 43; 70 | 62; 25; 13; 104 | 37; 13; 51; 71 |
+| Second second | 29; 23; 48; 68 | 31; 17; 51; 61 | 61; 27; 12; 107 | 27; 13; 60; 57 |
+| The four after | 24; 19; 57; 58 | 26; 17; 57; 53 | 49; 24; 28; 101 | 22; 14; 64; 52 |
+
+Disk took under 5 KB a second on a node. Waiting is the rest between passes.
+
+### What stands in the way now
+
+1. **With 1,200 no node is full, and more cores would cure nothing.** What is late is a second lost segment, mostly a FIN, on a link of 343 ms.
+2. **With 300 the machines are busy, and the slowest is the tail.** By machine, the calm took 0.46 to 0.70 of a core, and the `busy` refusals were 1,500 to 245,000. A loss still nearly doubles a forwarder's own code.
+3. **The product is at nine times its limit in a calm,** with a flat profile. [What would lower that](cost-at-a-tenth.md#not-built) needs new formats, or fewer copies.
