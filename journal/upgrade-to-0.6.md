@@ -57,7 +57,9 @@ The last run of each of the last two rows also converted the ledgers. The slowes
 
 The first run of each row had the build of 54476949, and did not compare the ledgers. The others had that of e0dc436c. All are in real time, on three cores of a machine with a load of 200 to 300. The pause is about as long as the steps, and most of that is 16 nodes starting on those cores. `status` allowed a site's loss 0.2 to 2.0 s after the forwarders had started. Every player of the lost site's servers got its error.
 
-One more run with ids went on for over four minutes, through a handover of every node and a forwarder's crash. 1,680 went on, the silent ones too, and nobody was reset. `tests/upgrade/run` reset none of 3,558 and 3,700, and exits with 1 for the late answers and refusals round its gap, as before.
+**On the final code,** b9b5b123, each row ran once more, at a load of about 20. All six passed. In the table's order, 1,256, 1,247, 1,210, 1,077, 1,227 and 1,051 players went on, and 94 to 156 were refused. The longest pauses were 5.2, 6.1, 7.3, 5.2, 5.2 and 8.0 s.
+
+One earlier run with ids went on for over four minutes, through a handover of every node and a forwarder's crash. 1,680 went on, the silent ones too, and nobody was reset. `tests/upgrade/run` reset none of 3,558 and 3,700, and exits with 1 for the late answers and refusals round its gap, as before.
 
 What failed on the way:
 
