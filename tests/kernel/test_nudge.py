@@ -14,6 +14,7 @@ from running_clock import Stopwatch, rest
 from stalls import STRICT
 
 RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
+SOFT_ERRORS_OR_NONE = (errno.EHOSTUNREACH, errno.ENETUNREACH, 0)
 
 
 def assert_carries(match):
@@ -88,8 +89,12 @@ def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path
         ends = [end.connection for match in plain for end in (match.client, match.server)]
         assert select.select(ends, [], [], 0)[0] == []
         for match in curious:
+            client = match.client.connection
             with pytest.raises(OSError, match=r"No route to host|Network is unreachable"):
-                match.client.connection.recv(1)
+                client.recv(1)
+            # It was heard lately, so it is nudged every 500 ms until it sends.
+            client.setsockopt(*RECVERR[client.family], 0)
+            assert client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) in SOFT_ERRORS_OR_NONE
         for match in plain + curious:
             assert_carries(match)
 
