@@ -178,19 +178,20 @@ Facts Decider::facts_of(const Case& open_case) const {
 // silence began, with the route lost in a cut. Where the homes cannot say who has a tuple, any host may.
 Duration Decider::spared_for(const Case& open_case, const Facts& facts) const {
   const Flow& flow = open_case.key.flow;
+  Duration longest{};
+  for (const Lookup::Named& named : open_case.named()) {
+    if (!named.absent) longest = std::max(longest, ff::spared_for(node_, flow, named.route.host));
+  }
   // Once that host is back, it has to be asked.
   if (may_be_a_spared_hosts(node_, open_case))
-    return facts.hosts_answered ? ff::spared_for(node_, flow, dates_.latest()) : kSuspectAfter;
+    return std::max(longest,
+                    facts.hosts_answered ? ff::spared_for(node_, flow, dates_.latest()) : kSuspectAfter);
   if (facts.candidates == Candidates::kNone)
     return facts.homes_answered ? Duration{} : ff::spared_for(node_, flow, dates_.latest());
   if (facts.new_flow && !facts.routed) {
     const Time tried_at = facts.new_flow->tried ? open_case.attempt->since : Time{};
     const Duration age = node_.now() - open_case.proposed_at().value_or(tried_at);
     if (facts.sites_lost == 0 || age < facts.silence->outage()) return {};
-  }
-  Duration longest{};
-  for (const Lookup::Named& named : open_case.named()) {
-    if (!named.absent) longest = std::max(longest, ff::spared_for(node_, flow, named.route.host));
   }
   return longest;
 }
