@@ -136,3 +136,20 @@ None of the eight collapsed, so the earlier collapses stay untraced. The cores w
 | Its worst | 597, 534, 576, 672 | 3,679, 5,173, 2,642, 718 | |
 | The forwarders' worst second, over a calm one | 1.52, 1.58, 1.62, 1.54 | 1.66, 1.73, 1.74, 1.62 | 1.3 |
 | Bytes for a connection | 1,467, 1,451, 1,453, 1,452 | 1,269, 1,260, 1,258, 1,264 | 1,000 |
+
+### Beside the baseline
+
+The same scenario without `batch_ms`, at the sizes that [the baseline](baseline.md) can carry, three times each and in turn. Each build ran under its own lab, since today's could not start the old nodes.
+The old lab's TCP lacks some of Linux's delays, so **the late counts do not compare.** No run had a wrong answer. The cores waited for 63, 68 and 10 s in the baseline's pairs of runs, and for under 3 s in the others.
+
+| | 300,000: 1ab2fb97 | c89e1c98 | 1.2 million: 1ab2fb97 | c89e1c98 |
+|---|--:|--:|--:|--:|
+| CPU seconds of forwarders and agents, in 40 s | 420, 423, 409 | 207, 214, 207 | 556, 555, 560 | 218, 223, 205 |
+| Refused | 886, 922, 933 | 588, 617, 676 | 3,399, 3,730, 3,891 | 2,589, 2,551, 2,602 |
+| `fabric_delay_ms.p50` | 1, 1, 1 | 4, 4, 4 | 3, 2, 2 | 4, 4, 4 |
+| Its p99 | 3, 3, 2 | 7, 8, 7 | 47, 64, 42 | 6, 8, 6 |
+| Its p999 | 24, 19, 10 | 19, 19, 26 | 86, 99, 94 | 34, 29, 24 |
+| Late | 0, 0, 0 | 0, 1, 0 | 0, 0, 0 | 0, 1, 0 |
+| Runs that held | 3 | 2 | 0, for a missed expectation | 2 |
+
+At the lighter load today's rests add 3 ms to the median, and halve the CPU.
