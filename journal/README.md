@@ -346,6 +346,7 @@ Entries from before 0.5.0 use these names:
 - [Fuzzers that fail by chance](fuzzing-by-chance.md) (0.5.0)
 - [The independent check](independent-check.md) (0.1.0)
 - [The independent check of 0.3.0](independent-check-0.3.md) (0.3.0)
+- [The independent check of 0.6.0](promises-0.6.md) (0.6.0)
 - [Kernel tests that failed by chance](kernel-tests-by-chance.md) (0.5.0)
 - [What the linters and fuzzers cost, and what they found](linters-and-fuzzers.md) (0.1.0)
 - [Seven loosened checks are put back](loosened-checks.md) (0.3.0)
