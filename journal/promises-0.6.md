@@ -48,7 +48,7 @@ The subjects are those of [the list](../docs/internals/promises.md).
 | `why` | Held | It named the dead host for 50 of 50 reset players, and had nothing on 50 unharmed ones. Other causes and the flow log were not checked. |
 | B5, B6, returns | Held | New and young connections are in every run. A site came back with an empty disk, and another was lost. |
 | Services, phones, `top` | Held, on an earlier build | `run-crowds` with 700 players, once. Two connections were 1.01 and 1.07 s late, while BIRD was stalling; nothing watched the lock there. |
-| B7, splits, drains, clocks | Only in passing | They are among the random faults of 10 drills, which are judged for wrong answers and hangs. |
+| B7, splits, drains, clocks | Only in passing | They are among the random faults of 13 drills, which are judged for wrong answers and hangs. |
 | B8, B9, overload, floods, limits, lossy links, slow routers, changes of sites, replies by forwarder, containers, pods, security, upgrades, files | **Not checked** here | |
 
 ## What it found
