@@ -86,4 +86,4 @@ So the first form was not restored. It shows a miss of the product, which the kn
 
 The first whole run after these changes failed `kernel.nudge`, with a second ICMP error just after the test had read its first. A client that was heard lately is nudged every 500 ms until it sends.
 A socket saw errors at 0.75, 1.0, 1.25, 1.5, 2.0, 2.51 and 3.02 s, and the test rests for 2.5. So the test was wrong, and failed 13 of 30 runs.
-Its socket now stops asking for errors after the first, and must still carry data both ways. That failed none of 30.
+Its socket now stops asking for errors after the first, and must carry data both ways. It then asks again, and must carry with no error unless a hitch has come. That failed none of 30.

@@ -14,7 +14,7 @@ from running_clock import Stopwatch, rest
 from stalls import STRICT
 
 RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
-SOFT_ERRORS_OR_NONE = (errno.EHOSTUNREACH, errno.ENETUNREACH, 0)
+SOFT_ERRORS = (errno.EHOSTUNREACH, errno.ENETUNREACH)
 
 
 def assert_carries(match):
@@ -94,9 +94,21 @@ def test_only_a_socket_that_asks_for_icmp_errors_is_woken_and_all_go_on(tmp_path
                 client.recv(1)
             # It was heard lately, so it is nudged every 500 ms until it sends.
             client.setsockopt(*RECVERR[client.family], 0)
-            assert client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) in SOFT_ERRORS_OR_NONE
+            assert client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) in (0, *SOFT_ERRORS)
+        stopwatch = Stopwatch()
         for match in plain + curious:
             assert_carries(match)
+
+        for match in curious:
+            match.client.connection.setsockopt(*RECVERR[match.client.connection.family], 1)
+        rest(1.2)
+        try:
+            for match in curious:
+                assert_carries(match)
+        except OSError as error:
+            # The nudges have ended, unless a hitch has made a new gap.
+            assert error.errno in SOFT_ERRORS
+            assert stopwatch.met_hitch
 
 
 def leave_all_to_agent(lab: Lab) -> None:
