@@ -8,10 +8,13 @@ faults were aimed at the places where two of 0.6.0's features meet, or one meets
 That is seven trials on Linux's sockets and six drills in slow motion, and takes 11 minutes on three cores. It exits with 1 today, for the late connections below.
 The loads are small: 500 to 1,100 open connections, and 50 to 250 new ones a second. A capture at each host sees the first packet of every 5-tuple, SYNs too.
 
-**The last run** was on c89e1c98, the last change of the product's code: 55,593 attempts, 18,364 of them on real sockets, where servers got 420,726 lines.
+**The last whole run** was on c89e1c98: 55,593 attempts, 18,364 of them on real sockets, where servers got 420,726 lines.
 All runs together, from 54476949 on, were 82, with 371,198 attempts.
 
-## The four promises, in the last run
+One change of the product followed, d552daea, to the wait of `reset_after_ms`. Only four runs were repeated on it, with seed 11: `patience`, `patient`,
+`move_and_loss` and `studios`. All held, with 14,216 attempts.
+
+## The four promises, in the last whole run
 
 | Promise | Result | Evidence |
 |---|---|---|
@@ -70,4 +73,4 @@ TCP during an agent's restart, and on the names of a move's stages.
 - That watcher is too lenient: any wait of 0.1 s near a miss leaves it unjudged. It hid the pause of 1.2 s without etcd on real sockets, which a drill then showed.
 - At a fixed half speed, one drill on shared cores had 262 late and 512 refused as busy. With `--slow auto` the same seed held, so the drills use that.
 - A client that asked for an RST with echoes still on their way lost them, which looked like wrong bytes. It now waits for them.
-- In the last run, `without_etcd` failed its check that every newcomer ends in order. One was still playing 2 s later, when its server's site was lost. That check is still too strict.
+- In the last whole run, `without_etcd` failed its check that every newcomer ends in order. One was still playing 2 s later, when its server's site was lost. That check is still too strict.
