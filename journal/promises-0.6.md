@@ -74,3 +74,23 @@ TCP during an agent's restart, and on the names of a move's stages.
 - At a fixed half speed, one drill on shared cores had 262 late and 512 refused as busy. With `--slow auto` the same seed held, so the drills use that.
 - A client that asked for an RST with echoes still on their way lost them, which looked like wrong bytes. It now waits for them.
 - In the last whole run, `without_etcd` failed its check that every newcomer ends in order. One was still playing 2 s later, when its server's site was lost. That check is still too strict.
+
+## The promises that are new in 0.6.0
+
+This list is model-labelled, from the manual. Paths are relative to `docs/`.
+
+| Source | Promise | Check |
+|---|---|---|
+| operate/regions.md | With a map, P1 to P6 hold and a wrong entry costs only time. A player waits at connect only for its region. | Drill with `mapped_wrongly` |
+| operate/regions.md | `networks apply` resets and refuses nobody. The move outlives its command. If etcd, a site or a node fails, it waits at its stage, and all promises hold. It refuses a bad file, and a table over half full. | Fail in each stage |
+| operate/regions.md | `networks learn` changes nothing, counts only finished TCP handshakes unless `--trust-udp`, keeps the file's other networks, and refuses while a site is dark, drained or takes no players. | Learn under load |
+| operate/studios.md | `changes` lists each command that changed the fabric in etcd, with its author; the last 1,000. | Apply, repeat, dry run |
+| concepts/failures.md | With `reset_after_ms` (to 30 s), players outlast an outage of their host or site of that length. A dead host's are reset within a second more. New players avoid a silent host after 0.2 s. | Cut, pause, lose |
+| internals/kernel-path.md | Handshakes' last ACKs, FINs and servers' RSTs pass a host's kernel, and are right across its agent's restart or handover. Most open TCP connections go on while the agent is away. | Churn and restart |
+| internals/tcp.md | A far client's window is shut once, for up to 850 ms. The next agent opens it after a restart or a handover. | Kill the agent in a loss |
+| operate/studios.md | A service's claim token claims, releases and gets ids for that service alone, also after a rename. `service apply --only` leaves the others, and `--dry-run` writes nothing. | Each token and path |
+| operate/runbook.md, operate/monitor.md | `why` gives the time, cause and host of resets, refusals, crashed servers, releases and limits, also with the read token alone. The flow log has a line for each, and delays no packet. | Compare with clients |
+| games/claims.md | A target has one claimant, unless all say `shared`. A draining backend answers new claims with 503, and renews the others. | Lab |
+| concepts/guarantees.md | `flowfabric_can_lose_site{site}` is 1 if `status` would say that the site can be lost. | Cut a site |
+| reference/drill.md | `--slow` slows nodes, etcd and players alike, and gives no node more than one core. | Overload in slow motion |
+| internals/recovery.md | A forwarder resumes only with a whole, current ledger, bookmark and copy. It exits when etcd shows that it was replaced. | Damage each |

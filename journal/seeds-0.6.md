@@ -60,3 +60,26 @@ The judge was left as it is, so the last four of these seeds still fail.
 | 500017172 | A UDP flow with an id waited out an even split, and opened 0.14 s after its end. The guarantees allow that wait. We did not find why the judge counts it. |
 
 Before these, 1,225 seeds from 510000001 up had one wrong reset that the judge did not know. Seed 510001733, with `--without drawn`, met the roster's bug, and passes since its fix.
+
+## Twenty thousand more, on the final code
+
+Seeds 520000001 to 520020000 ran on d552daea, the last change of the product, with every shortcut on. **None had a second server or a hung connection.**
+
+| Outcome | Runs |
+|---|--:|
+| No finding | 19,656 |
+| Only deadlines that fail no run, not traced | 252 |
+| A wrong reset that the judge knows: UDP at a cut-off site; TCP that visits one twice | 51; 2 |
+| A late reset, late answer or refusal that it knows | 17; 2; 2 |
+| Another wrong reset | 4 |
+| A storm of messages | 1 |
+| A late answer, calm refusal or late datagram that it does not know, not traced | 8; 4; 1 |
+
+| Seed | Cause |
+|---|---|
+| 520010352 | The host's site had been cut off for 1.25 s, which is a stated limit. |
+| 520005054, 520007570, 520019525 | A forwarder that did not hear the server's site refused a port's last session, and the error met its next. In the third that site was giving up its seats; why it stayed unheard was not traced. This is the new known issue `last-sessions-error`. No fix was tried. |
+| 520017461 | A forwarder without etcd sent 1.5 million `Admit`s, each at once after the last one's `Rejected`. Why its ballot never rose was not traced. This is the new known issue `admits-without-a-pause`. |
+
+The thirteen that were not traced are 520003426, 520003848, 520004040, 520008273, 520008610, 520011756, 520014493 and 520016915 (late answers, of up to 3.2 s),
+520001051, 520003692, 520017294 and 520018555 (refusals), and 520017314.
