@@ -516,6 +516,11 @@ Entries from before 0.5.0 use these names:
 
 ### Restarts and recovery
 
+- [An agent that came back without /dev/shm ended its UDP flows](bugs/long-absence-without-a-watermark.md) (0.6.1)
+- [With a full state_dir, a restarted agent ended UDP flows for an old apply](bugs/older-services-on-a-full-disk.md) (0.6.1)
+- [A hung flow log kept an ending agent alive](bugs/exit-waits-for-a-file.md) (0.6.1)
+- [A handshake that ended in an agent's restart was forgotten](bugs/handshake-ends-in-a-restart.md) (0.6.1)
+- [An agent's quick restart reset live connections](bugs/stale-ack-after-a-restart.md) (0.6.1)
 - [An agent that moved while etcd was down lost its players](bugs/a-move-without-etcd.md) (0.4.0)
 - [A restored hold of a flow that had ended](bugs/a-restored-hold.md) (0.5.0)
 - [A table whose agent was away for 15 s](bugs/absent-agents-table.md) (0.5.0)
