@@ -585,6 +585,8 @@ Entries from before 0.5.0 use these names:
 
 ### Membership and etcd
 
+- [`etcd rebuild` lost the log of changes](bugs/rebuild-lost-the-log.md) (0.6.1)
+- [A restore with a raised revision lost the first apply, block or map](bugs/restore-with-a-raised-revision.md) (0.6.1)
 - [A forwarder with an old file added a removed service back](bugs/a-removed-service.md) (0.4.0)
 - [etcd admitted nodes that could not talk to the fabric](bugs/admission.md) (0.3.0)
 - [A restored etcd gave a new host an id that was taken](bugs/an-id-given-twice.md) (0.4.0)
@@ -709,6 +711,8 @@ Entries from before 0.5.0 use these names:
 
 ### Operating a fabric
 
+- [Block commands did less than they confirmed](bugs/blocks-that-did-less.md) (0.6.1)
+- [Commands gave up hosts for which players were waiting](bugs/dead-is-not-gone.md) (0.6.1)
 - [`why` showed only a client's first cause](bugs/why-shows-the-first-cause.md) (0.6.0)
 - [Forwarders that took no players counted as a way in](bugs/closed-ways-in.md) (0.4.0)
 - [A dark name server held up an agent's stop](bugs/dark-name-server.md) (0.4.0)
@@ -762,6 +766,7 @@ Entries from before 0.5.0 use these names:
 
 ### Security
 
+- [A studio's token ruled the game that replaced its own](bugs/token-of-a-replaced-game.md) (0.6.1)
 - [Another user could take an absent node's admin port](bugs/admin-port-strangers.md) (0.3.0)
 - [`certificates` never renewed the authority, and claims could fill etcd](bugs/authority-never-renewed.md) (0.3.0)
 - [A container could read the key from the handover socket](bugs/handover-strangers.md) (0.3.0)
