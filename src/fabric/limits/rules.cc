@@ -3,6 +3,8 @@
 #include <algorithm>
 
 namespace ff {
+
+static_assert(kMaxServices <= 64, "a set of services is one word");
 namespace {
 
 // Turns ranges that may overlap into a RangeList.

@@ -71,6 +71,8 @@ struct LentHold {
   uint32_t opened_at_us;
 };
 
+static_assert(kMaxServices <= 1 << 7, "a LentHold names its service");
+
 // A hold has opened, or has come nearer to its close.
 struct HoldNews {
   Flow flow;

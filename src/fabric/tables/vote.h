@@ -14,7 +14,7 @@ struct [[gnu::packed]] Vote {
   uint32_t isn;
   uint32_t server_isn;  // For UDP, the low bits of the vote's first ballot.
   uint64_t ballot_ms : 42;
-  uint64_t copies : 4;  // While its shard is being copied: how many homes have listed it.
+  uint64_t copies : 6;  // While its shard is being copied: how many homes have listed it.
   bool disputed : 1;    // Another home lacks it, so it is audited next.
   bool superseded : 1;  // The home has since granted another host.
   bool has_isn : 1;
@@ -52,7 +52,8 @@ struct [[gnu::packed]] Vote {
             .finished = listed.finished};
   }
 };
-static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 36);
+static_assert(sizeof(PackedFlow<4>) + sizeof(Vote) == 37);
+static_assert(kMaxSites < 1 << 6, "a vote counts its copies");
 
 // What has happened to a vote. The ledger stores these numbers.
 enum class VoteEvent : uint8_t {

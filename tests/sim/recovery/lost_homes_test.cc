@@ -107,6 +107,25 @@ TEST(LostHomes, TcpStaysOpenThroughHandovers) {
   EXPECT_EQ(stage.newcomers_refused(), 48U);
 }
 
+// A new home counts the homes that list each vote, and drops a silent host's if too few do.
+TEST(LostHomes, ASilentHostsVotesAreCopiedWhateverTheNumberOfCopies) {
+  for (const size_t sites : {size_t{18}, kMaxSites}) {
+    SCOPED_TRACE(sites);
+    Plan plan = punctual_plan(std::vector<size_t>(sites, 1), /*udp=*/1, 1s, Kind::kMixed);
+    plan.settings.shards = 2;
+    Routed stage(plan);
+    stage.place_in(2);
+    stage.connect();
+    stage.hosts_of(2).front()->freeze();
+    stage.run_for(3s);
+    auto& home = stage.fleet.forwarders.front();
+    home.power_off();
+    home.restart();
+    stage.run_for(5s);
+    EXPECT_EQ(home.forwarder()->status().votes, 48U);
+  }
+}
+
 // Only site 2 and a home of site 0 vote for these clients, and they do not hear their servers. The safety
 // checks throw if a resent SYN, or a datagram, reaches a second one.
 struct FewVoters : Routed {
