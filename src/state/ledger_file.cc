@@ -137,12 +137,12 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
     : file_(std::move(locked)),
       mapping_(Mapping::of_file(file_.get(), kMostBytes)),
       watermark_(watermark_of(config, file_)) {
-  const Time marked_at = watermark_.written_at();  // First, since a predecessor may be writing.
+  const Time marked = watermark_.written_at();  // First, since a predecessor may be writing.
   const Head wanted{.stamp = stamp_of(kFormat, config, file_)};
   Head head{};
   checked(pread(file_.get(), &head, sizeof head, 0), "cannot read the ledger");
   size_ = static_cast<size_t>(checked(lseek(file_.get(), 0, SEEK_END), "cannot read the ledger"));
-  const bool may_be_old = marked_at == Time{} ? !is_successor : head.written_at < marked_at;
+  const bool may_be_old = marked == Time{} ? !is_successor : head.written_at < marked;
   const bool is_trusted = head.id != 0 && !may_be_old;
   bool is_whole = size_ % kLedgerStepBytes == 0 && size_ <= kMostBytes;
   if (const size_t found = size_; is_trusted && is_whole && !is_successor && head.stamp == wanted.stamp)
@@ -162,12 +162,13 @@ LedgerFile::LedgerFile(const Config& config, Descriptor locked, bool is_successo
     size_ = 0;
     if (!grow(kLedgerStepBytes)) throw std::runtime_error("there is no room for the ledger");
     head = wanted;
-    head.written_at = std::max(clock_now(), marked_at + 1us);
+    head.written_at = std::max(clock_now(), marked + 1us);
     watermark_.set_written_at(head.written_at);
     while (head.id == 0) randombytes_buf(&head.id, sizeof head.id);
     checked(pwrite(file_.get(), &head, sizeof head, 0), "cannot write the ledger");
   }
   id_ = head.id;
+  opened_with_ = head.written_at;
 }
 
 // The file has no stamp meanwhile, so a crash leaves it blank and not wrong.
@@ -200,10 +201,13 @@ void LedgerFile::drop_bookmark() {
 
 Time& LedgerFile::written_at() const { return reinterpret_cast<Head*>(mapping_.bytes().data())->written_at; }
 
+// A successor whose predecessor's watermark has gone has only the ledger's word, until its own first write.
+Time LedgerFile::marked_at() const { return std::max(watermark_.written_at(), opened_with_); }
+
 // The watermark then stays ahead, so the next process finds the file old too.
 bool LedgerFile::is_latest() {
-  const Time marked_at = watermark_.written_at();
-  if (!is_outdated_ && std::atomic_ref(written_at()).load(std::memory_order_acquire) < marked_at) {
+  const Time marked = marked_at();
+  if (!is_outdated_ && std::atomic_ref(written_at()).load(std::memory_order_acquire) < marked) {
     is_outdated_ = true;
     spdlog::warn("an older copy has been written over the ledger, so this forwarder goes on without one");
   }
@@ -212,7 +216,7 @@ bool LedgerFile::is_latest() {
 
 // Only the order of these times matters, so it counts and reads no clock.
 void LedgerFile::on_written() {
-  const Time next = watermark_.written_at() + 1us;
+  const Time next = std::max(marked_at(), written_at()) + 1us;
   if (is_latest()) std::atomic_ref(written_at()).store(next, std::memory_order_release);
   watermark_.set_written_at(next);
 }

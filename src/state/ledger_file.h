@@ -32,12 +32,14 @@ class LedgerFile final : public LedgerMemory {
  private:
   Time& written_at() const;
   bool convert(int format, uint32_t shards);
+  Time marked_at() const;
   bool is_latest();
   bool grow(size_t size);
 
   Descriptor file_;
   Mapping mapping_;
   TableWatermark watermark_;
+  Time opened_with_{};
   bool is_outdated_ = false;
   bool is_damaged_ = false;
   uint64_t id_ = 0;

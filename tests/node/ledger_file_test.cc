@@ -31,6 +31,12 @@ class LedgerFileTest : public testing::Test {
   void restore() const {
     std::ofstream(file, std::ios::in | std::ios::binary) << std::ifstream(folder / "copy").rdbuf();
   }
+  static void remove_open_watermarks() {
+    std::ifstream maps("/proc/self/maps");
+    for (std::string word; maps >> word;) {
+      if (word.starts_with("/dev/shm/flowfabric-witness-")) fs::remove(word);
+    }
+  }
   void expect_blank() const {
     const std::unique_ptr<LedgerFile> ledger = open();
     EXPECT_NE(ledger->id(), id);
@@ -134,11 +140,23 @@ TEST_F(LedgerFileTest, IsGivenUpIfAnOlderCopyIsWrittenIntoItWhileItIsInUse) {
 TEST_F(LedgerFileTest, IsBlankIfItsWatermarkHasGone) {
   {
     const std::unique_ptr<LedgerFile> ledger = open();
-    std::ifstream maps("/proc/self/maps");
-    for (std::string word; maps >> word;) {
-      if (word.starts_with("/dev/shm/flowfabric-witness-")) fs::remove(word);
-    }
+    remove_open_watermarks();
   }
+  expect_blank();
+}
+
+TEST_F(LedgerFileTest, IsBlankIfAnOlderCopyWasWrittenIntoItThoughAHandoverFoundNoWatermark) {
+  {
+    Inheritance inheritance;
+    const std::unique_ptr<LedgerFile> running = LedgerFile::open(config, inheritance, /*is_successor=*/false);
+    remove_open_watermarks();
+    const std::unique_ptr<LedgerFile> next = LedgerFile::open(config, inheritance, /*is_successor=*/true);
+    for (int writes = 0; writes < 3; ++writes) running->on_written();
+    fs::copy_file(file, folder / "copy");
+    next->on_written();
+  }
+  EXPECT_EQ(open()->id(), id);
+  restore();
   expect_blank();
 }
 
