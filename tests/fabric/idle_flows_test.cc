@@ -66,6 +66,25 @@ TEST_F(IdleFlows, EndNoLaterForItThanItHasLasted) {
   EXPECT_EQ(fabric.holds(kHost), 0U);
 }
 
+TEST_F(IdleFlows, OutlastAnAbsenceThoughTheNextAgentSoonRestartsOrHandsOver) {
+  for (const bool hands_over : {false, true}) {
+    for (const Duration again_after : {100ms, 500ms, 1100ms, 1500ms, 1900ms}) {
+      SCOPED_TRACE(testing::Message() << hands_over << " after " << again_after / 1ms);
+      idle_until(100s);
+      restart_after(12s);
+      fabric.run_for(again_after);
+      if (hands_over) {
+        fabric.hand_over(kHost);
+      } else {
+        fabric.crash_agent(kHost);
+      }
+      fabric.agent(kHost)->set_fault("closed");
+      idle_until(kUdpIdle + 11s);
+      ASSERT_EQ(send(), kFlows);
+    }
+  }
+}
+
 TEST_F(IdleFlows, OutlastAPauseOfTheirAgentLikewise) {
   idle_until(kUdpIdle - 10s);
   fabric.frozen = {kHost};

@@ -2,7 +2,6 @@
 
 #include "fabric/base/invariant.h"
 #include "fabric/cluster/affinity.h"
-#include "fabric/gate/unseen_handshakes.h"
 
 namespace ff {
 namespace {
@@ -11,7 +10,6 @@ constexpr Duration kSweepLap = 1s;
 constexpr int64_t kScansPerSecond = 2'000'000;
 constexpr size_t kShortestDatagram = 28;
 
-constexpr Seconds kUntilRepaid{5};  // From a split to the lap that gives the flows its time back.
 constexpr Seconds kQuietAfterLeast{2};
 constexpr Seconds kQuietAfterMost{20};
 constexpr Seconds kHandshakeTakes{4};  // A server has sent its SYN-ACK three times by then.
@@ -39,6 +37,7 @@ Time GateExpiry::tick() {
   residents_.notice_returns();
   residents_.note_newest(table_.header().last_hold_id);
   closed_ports_.tick(node_.now());
+  idle_time_.tick(node_.now());
   removed_.follow_services(sweeper_.laps());
   // After an absence, packets are waiting that would have kept their holds.
   if (node_.now() - std::exchange(ticked_at_, node_.now()) > kSuspectAfter)
@@ -52,10 +51,7 @@ Time GateExpiry::tick() {
 
 // The records are swept in the order in which they lie, a stripe at a time.
 size_t GateExpiry::sweep(size_t stripe) {
-  if (stripe == 0) {
-    visit_due();  // Those of the last lap.
-    owed_in_this_lap_ = view_.take_time_without_quorum();
-  }
+  if (stripe == 0) visit_due();  // Those of the last lap.
   const std::span<Hold> records = table_.records();
   const size_t first = records.size() * stripe / node_.settings.shards;
   const size_t end = records.size() * (stripe + 1) / node_.settings.shards;
@@ -81,7 +77,7 @@ void GateExpiry::visit_due() {
     if (hold.id == HoldId::kNone) continue;
     visit(hold, now);
     visit_at_[table_.record_of(hold)] = VisitTime(now + rest_of(hold, now));
-    if (!hold.ended(now) || (!hold.flow.is_tcp() && view_.has_time_to_take())) continue;
+    if (!hold.ended(now)) continue;
     table_.prefetch_place(node_.hasher.hash(hold.flow));
     ended_.push_back(&hold);
   }
@@ -124,7 +120,7 @@ void GateExpiry::sweep_udp(Hold& hold, Seconds now) {
   // A restart renews the flows that are lent, which must not be all that have ever played.
   if (now > std::max(hold.heard_at, hold.udp.replied_at) + kAfterLastPacket) lent_.take_back(hold);
   ended_flows_.end_if_given_up(hold);
-  keep_through_split(hold, now);
+  idle_time_.count(hold, now);
   count_as_timed_out(hold, ended_flows_.has_timed_out(hold));
 }
 
@@ -150,16 +146,6 @@ void GateExpiry::end_on_removed_address(Hold& hold) {
   hold.lose_server();
 }
 
-// A flow's idle time passes only with a quorum in sight. A long split begins it again, since its client may
-// need time to come back. A short one only stops it, or a flapping link would keep every ended flow.
-void GateExpiry::keep_through_split(Hold& hold, Seconds now) const {
-  const Seconds afresh = now + kAfterLastDatagram;
-  hold.keep_until = std::min(hold.keep_until + owed_in_this_lap_, std::max(hold.keep_until, afresh));
-  if (view_.quorum_in_sight()) return;
-  hold.keep_until =
-      std::max(hold.keep_until, view_.without_quorum_for() >= kLinger ? afresh : now + kUntilRepaid);
-}
-
 // The homes may have been told by an earlier agent.
 void GateExpiry::on_confirmed(const Hold& hold) {
   if (hold.flow.is_tcp() && to_seconds(node_.now()) >= hold.last_syn_at() + kHandshakeTakes)
@@ -171,10 +157,6 @@ void GateExpiry::tell_if_half_open(const Hold& hold, Seconds now) {
   const size_t record = table_.record_of(hold);
   // An earlier agent's kernel may have opened it, and then one lost probe must not let it lapse.
   const bool is_in_doubt = hold.lagging && now < hold.last_syn_at() + 3 * kHandshakeTakes;
-  if (unseen_handshakes::is_in_doubt(hold) &&
-      ((is_in_doubt && hold.one_isn) || unseen_handshakes::is_overdue(hold, now)) &&
-      half_open_notices_.take(node_.now()))
-    tcp_.ends.prompt_server(hold);
   if (is_so && (!is_half_open_[record] || is_in_doubt)) {
     if (!half_open_notices_.take(node_.now())) return;
     // A server that keeps only a SYN cookie never asks again for an ACK that was lost.
@@ -224,8 +206,10 @@ void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
 
 // At once after an error, since the client's next datagram may be heard.
 void GateExpiry::end_if_over(Hold& hold) {
+  const Seconds now = to_seconds(node_.now());
+  if (!hold.flow.is_tcp()) idle_time_.count(hold, now);
   ended_flows_.end_if_given_up(hold);
-  if (hold.ended(to_seconds(node_.now()))) let_go_early(hold);
+  if (hold.ended(now)) let_go_early(hold);
 }
 
 void GateExpiry::erase(const Key& key, Hold& hold) {
@@ -234,6 +218,7 @@ void GateExpiry::erase(const Key& key, Hold& hold) {
   visit_at_.resize(table_.records().size());
   visit_at_[table_.record_of(hold)] = {};
   count_as_timed_out(hold, false);
+  if (!hold.flow.is_tcp()) idle_time_.forget(hold);
   table_.erase(key, hold);
 }
 

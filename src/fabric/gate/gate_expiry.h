@@ -5,6 +5,7 @@
 
 #include "fabric/gate/closed_ports.h"
 #include "fabric/gate/gate_parts.h"
+#include "fabric/gate/idle_time.h"
 #include "fabric/gate/removed_addresses.h"
 #include "fabric/gate/residents.h"
 #include "table/zeroed_array.h"
@@ -18,6 +19,7 @@ class GateExpiry {
   Time tick();
 
   Residents& residents() { return residents_; }
+  IdleTime& idle_time() { return idle_time_; }
   void set_recorded_addresses(const std::vector<IpAddress>& addresses) {
     removed_.set_recorded(addresses, sweeper_.laps());
   }
@@ -61,7 +63,6 @@ class GateExpiry {
   void visit(Hold& hold, Seconds now);
   void sweep_udp(Hold& hold, Seconds now);
   void end_on_removed_address(Hold& hold);
-  void keep_through_split(Hold& hold, Seconds now) const;
   void count_as_timed_out(const Hold& hold, bool is_so);
   void tell_if_half_open(const Hold& hold, Seconds now);
   void tell_if_quiet(Hold& hold, Seconds now);
@@ -93,7 +94,7 @@ class GateExpiry {
   RemovedAddresses removed_{node_};
   ClosedPorts closed_ports_;
   ZeroedArray<HoldId, size_t{1} << 16> closed_;
-  Seconds owed_in_this_lap_{};  // To each UDP flow, for the time that had no quorum in sight.
+  IdleTime idle_time_{table_, view_, node_.now()};
   Time ticked_at_{};
   Time sweep_from_{};
 };

@@ -41,10 +41,4 @@ Peer* HostView::holder_of(ShardId shard, absl::FunctionRef<bool(const Peer&)> is
   return nullptr;
 }
 
-Seconds HostView::take_time_without_quorum() {
-  const auto taken = std::chrono::ceil<Seconds>(std::max(missed_, Duration{}));
-  missed_ -= taken;
-  return taken;
-}
-
 }  // namespace ff

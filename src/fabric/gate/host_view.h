@@ -16,16 +16,13 @@ class HostView {
 
   void on_view(SiteId site, const msg::View& view) { far_sites_.on_view(site, view); }
   void tick(bool fresh_view);
-  // An agent that does not run sees no quorum.
-  void note_absence_since(Time last_ran) { ticked_at_ = std::min(ticked_at_, last_ran); }
 
   bool quorum_in_sight() const { return quorum_in_sight_; }
   // The home that passes this host's routes and releases on to the other sites.
   Peer* spreader(ShardId shard) const;
   Duration without_quorum_for() const { return node_.clocks.awake() - quorum_seen_at_; }
-  // The time with no quorum in sight since the last call. It rounds up, and the next call makes up for that.
-  Seconds take_time_without_quorum();
-  bool has_time_to_take() const { return missed_ > 0s; }
+  // In all, with the agent's own pauses.
+  Seconds time_without_quorum() const { return std::chrono::ceil<Seconds>(std::max(missed_, Duration{})); }
 
   void serialize(Archive& archive) { archive(quorum_seen_at_, ticked_at_, missed_); }
 

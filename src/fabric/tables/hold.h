@@ -26,7 +26,7 @@ inline bool is_bare_ack(const Packet& packet) {
   return packet.has(tcp::kAck) && !packet.has(tcp::kRst) && packet.end_seq() == packet.seq;
 }
 
-// What only a UDP flow's hold has. The table's format fixes each field's place, hence the gaps.
+// What only a UDP flow's hold has. The table's format fixes each field's place.
 struct UdpHold {
   static constexpr uint32_t kUnknownSocket = 0;
   static constexpr uint32_t kNoSocketYet = UINT32_MAX;
@@ -35,9 +35,9 @@ struct UdpHold {
   uint32_t socket;
   uint32_t sockets_met;
   uint32_t sockets_user;
-  Seconds replied_at;  // Zero until its server has sent a datagram.
-  uint32_t errors;     // Since the port closed.
-  uint32_t unused;
+  Seconds replied_at;     // Zero until its server has sent a datagram.
+  uint32_t errors;        // Since the port closed.
+  Seconds counted_until;  // See gate/idle_time.h. Earlier releases leave it alone.
   Seconds last_error_at;
   Seconds first_heard_at;  // Zero until the gate's sweep has met it.
 };
@@ -209,8 +209,6 @@ struct Hold {
   // SYN cookie, and a server whose close has passed unseen would open the connection again.
   Segment question_for_server() const {
     constexpr uint32_t kCookiesReach = 8;
-    if (is_first_answered())
-      return {.seq = attempt_isn - kCookiesReach, .ack = attempt_server_isn + 1, .flags = tcp::kAck};
     const bool fits_cookie =
         lagging && server_acked == attempt_server_isn + 1 && client_acked - isn <= kCookiesReach;
     return {
