@@ -73,6 +73,7 @@ struct ControlPlane::Parts {
                                       : nullptr,
           std::bind_front(&Registry::copy, &registry));
     background.post([this] { start_checks({}); });
+    if (!kept) background.post([this] { follow_pods(nullptr); });
     background.start();
   }
   ~Parts() { background.stop(); }
@@ -85,8 +86,12 @@ struct ControlPlane::Parts {
         publish();
       });
     });
+    pods ? pods->use(*claims) : follow_pods(&*claims);
+  }
+
+  void follow_pods(ClaimBook* book) {
     if (!decided.config->follows_pods) return;
-    pods.emplace(decided.config, *claims, [this](bool is_cordoned) {
+    pods.emplace(decided.config, book, [this](bool is_cordoned) {
       background.post([this, is_cordoned] {
         decided.is_cordoned = is_cordoned;
         publish();

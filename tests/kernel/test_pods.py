@@ -70,7 +70,11 @@ class Handler(BaseHTTPRequestHandler):
         metadata = self.content()["metadata"]
         if not self.is_put_off("patch"):
             annotations = self.server.pods[metadata["uid"]]["metadata"]["annotations"]
-            annotations.update(metadata["annotations"])
+            for key, text in metadata["annotations"].items():
+                if text is None:
+                    annotations.pop(key, None)
+                else:
+                    annotations[key] = text
             self.server.version += 1
             self.answer(200, {})
 
@@ -119,13 +123,16 @@ class Node:
         self.start_agent()
 
     def start_agent(self, *options: str) -> None:
+        self.spawn_agent(*options)
+        self.lab.wait_for_agent(0, 0)
+
+    def spawn_agent(self, *options: str) -> None:
         port = str(self.api.server_port)
         names = {"NODE_NAME": "node", "KUBERNETES_SERVICE_HOST": "127.0.0.1", "KUBERNETES_SERVICE_PORT": port}
         words = [PROGRAM, "agent", "--kubernetes", "--config", self.lab.backend(0, 0)["config"], *options]
         inside = ["unshare", "--mount", "sh", "-ec", WITH_ACCOUNT, self.account]
         self.agent = self.lab.start(HOST, *inside, *words, env=os.environ | names)
         self.lab.contained.append(self.agent)
-        self.lab.wait_for_agent(0, 0)
 
     def hand_over(self) -> None:
         old = self.agent
@@ -202,6 +209,25 @@ def test_a_burst_of_pods_is_not_too_many(node: Node) -> None:
         node.api.add_pod(f"pod{number}", node.service, ",".join(str(8000 + 8 * number + i) for i in range(8)))
     assert len({port for number in range(40) for port in node.await_ports(f"pod{number}")}) == 320
     assert not any("too many" in event for event in node.api.events)
+
+
+def test_a_host_that_has_lost_its_ports_withdraws_their_addresses_before_it_can_join(node: Node) -> None:
+    node.run_pod("stranded", str(ECHO_PORT))
+    node.agent.terminate()
+    assert node.agent.wait(30) == 0
+    node.lab.run(HOST, PROGRAM, "agent", "--config", node.lab.backend(0, 0)["config"], "--leave")
+    no_tcp_out = (
+        "table inet cut { chain out { type filter hook output priority 0; oif eth0 tcp flags syn drop; }; }"
+    )
+    node.lab.run(HOST, "nft", no_tcp_out)
+    try:
+        node.spawn_agent()
+        wait_until(lambda: not node.api.ports_of("stranded"), "the pod has lost its address")
+    finally:
+        node.lab.run(HOST, "nft", "delete table inet cut")
+    node.lab.wait_for_agent(0, 0)
+    port = node.await_ports("stranded")[0]
+    wait_until(lambda: Player(node.lab, UDP, port).ask() >= 0, "the pod is served")
 
 
 def test_a_drained_host_keeps_its_pods_ports_and_gives_no_others(node: Node) -> None:

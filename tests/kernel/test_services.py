@@ -204,9 +204,8 @@ def test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target(
 
         text = file.read_text().replace("[[backend]]\n", f'[[backend]]\ntarget = "{address}:7199"\n')
         reload(text)
-        game = tomllib.loads(text)["service"][0]["name"]
-        apply(lab, service(game, [lab.vips[AF_INET]], CHAT_PORT))
-        apply(lab, service("arena", [lab.vips[AF_INET]], CHAT_PORT), f"--rename={game}=arena")
+        for name in (tomllib.loads(text)["service"][0]["name"], "arena"):
+            apply(lab, service(name, [lab.vips[AF_INET]], CHAT_PORT))
         server.bind(("", 7199))
         with lab.connect(AF_INET, SOCK_DGRAM, port=CHAT_PORT) as player:
             player.send(b"join")

@@ -26,7 +26,7 @@ void require_fit(const Config& config) {
     throw InputError(R"(--kubernetes needs servers.kind = "tun")");
 }
 
-PodClaims::PodClaims(std::shared_ptr<const Config> config, ClaimBook& book,
+PodClaims::PodClaims(std::shared_ptr<const Config> config, ClaimBook* book,
                      std::function<void(bool)> on_cordon)
     : config_(std::move(config)),
       book_(book),
@@ -38,7 +38,9 @@ bool PodClaims::was_cordoned(const Config& config) { return exists(config.agent.
 void PodClaims::run(const std::stop_token& stop) {
   const std::stop_callback interrupt(stop, [this] { api_.http().interrupt(); });
   // A list from before a predecessor's end might lack a pod for which that has made a claim.
-  while (!stop.stop_requested() && !book_.claims()) std::this_thread::sleep_for(5ms);
+  while (!stop.stop_requested() && book_ != nullptr && !book_.load()->claims())
+    std::this_thread::sleep_for(5ms);
+  vanished_.emplace(config_.load()->agent.state_dir);
   for (Time review_at{}; !stop.stop_requested(); api_.http().run(asked_.empty() ? 250ms : 5ms)) {
     try {
       const Time now = clock_now();
@@ -46,7 +48,8 @@ void PodClaims::run(const std::stop_token& stop) {
       const bool has_answers = take_answers();
       if ((pods_.advance(now) || has_answers || now >= review_at) && pods_.objects()) {
         review_at = now + kBetweenReviews;
-        reconcile(pods_.objects().value(), book_.claims().value());
+        const std::optional<HeldClaims> claims = book_ != nullptr ? book_.load()->claims() : std::nullopt;
+        claims ? reconcile(pods_.objects().value(), *claims) : withdraw_addresses(pods_.objects().value());
       }
       writer_.advance(now);
     } catch (const std::exception& error) {
@@ -66,8 +69,13 @@ void PodClaims::follow_cordon() {
   is_cordoned ? replace_file(path, "") : void(remove(path));
 }
 
+void PodClaims::withdraw_addresses(const ObjectWatch::Objects& pods) {
+  for (const auto& [uid, pod] : pods) writer_.want(uid, address_writes(pod, {}));
+  writer_.forget_all_but(pods);
+}
+
 void PodClaims::reconcile(const ObjectWatch::Objects& pods, const HeldClaims& claims) {
-  vanished_.review(pods, claims, HeldClaim::Clock::now());
+  vanished_->review(pods, claims, HeldClaim::Clock::now());
   LiveClaims live;
   std::set<Name> unwanted;
   for (const auto& [port, held] : claims) {
@@ -121,7 +129,7 @@ std::vector<ApiWrite> PodClaims::serve_pod(const nlohmann::json& pod, const Live
     unwanted.erase(name);
     const auto held = live.find(name);
     // Its container may have gone, and its IP address be the next pod's.
-    if (held == live.end() && (pod.at("metadata").contains("deletionTimestamp") || vanished_.has(uid)))
+    if (held == live.end() && (pod.at("metadata").contains("deletionTimestamp") || vanished_->has(uid)))
       continue;
     held != live.end() && held->second.is_at_gate && held->second.targets == port.targets
         ? ports.push_back(held->second.port)
@@ -149,7 +157,8 @@ void PodClaims::ask(const char* path, const Name& name, const Targets& targets) 
   const auto answer = std::make_shared<std::promise<AdminResponse>>();
   asked_[name] = answer->get_future();
   const auto reply = [answer](AdminResponse response) { answer->set_value(std::move(response)); };
-  book_.serve(*config, request, reply, /*most_waiting=*/SIZE_MAX);  // Each port of a pod has one at most.
+  book_.load()->serve(*config, request, reply,
+                      /*most_waiting=*/SIZE_MAX);  // Each port of a pod has one at most.
 }
 
 bool PodClaims::take_answers() {

@@ -16,8 +16,11 @@ void require_fit(const Config& config);
 
 class PodClaims {
  public:
-  // `on_cordon` is called from its thread.
-  PodClaims(std::shared_ptr<const Config> config, ClaimBook& book, std::function<void(bool)> on_cordon);
+  // `on_cordon` is called from its thread. A host that has yet to join has no book and no claims, so its pods
+  // lose the addresses that an earlier life gave them.
+  PodClaims(std::shared_ptr<const Config> config, ClaimBook* book, std::function<void(bool)> on_cordon);
+
+  void use(ClaimBook& book) { book_ = &book; }
 
   // As the last agent left it.
   static bool was_cordoned(const Config& config);
@@ -34,6 +37,7 @@ class PodClaims {
 
   void run(const std::stop_token& stop);
   void follow_cordon();
+  void withdraw_addresses(const ObjectWatch::Objects& pods);
   void reconcile(const ObjectWatch::Objects& pods, const HeldClaims& claims);
   // Takes the pod's own out of `unwanted`.
   std::vector<ApiWrite> serve_pod(const nlohmann::json& pod, const LiveClaims& live,
@@ -43,14 +47,14 @@ class PodClaims {
   bool take_answers();
 
   std::atomic<std::shared_ptr<const Config>> config_;
-  ClaimBook& book_;
+  std::atomic<ClaimBook*> book_;
   const std::function<void(bool)> on_cordon_;
   bool is_cordoned_ = was_cordoned(*config_.load());
   Api api_;
   ObjectWatch pods_{api_, "/api/v1/pods?fieldSelector=spec.nodeName%3D" + api_.node()};
   ObjectWatch node_{api_, "/api/v1/nodes?fieldSelector=metadata.name%3D" + api_.node()};
   Writer writer_{api_};
-  VanishedPods vanished_;
+  std::optional<VanishedPods> vanished_;
   std::map<Name, std::future<AdminResponse>> asked_;
   std::map<std::string, std::string> refusals_;  // The book's last, by pod.
   std::jthread worker_;
