@@ -2,12 +2,13 @@
 #include <fmt/format.h>
 
 #include "control/claim_book.h"
+#include "control/port_rests.h"
 
 namespace ff {
 namespace {
 
-// The players of a match that has ended may try its port again, and must not reach the next match.
-constexpr Duration kPortRest = 2min;
+// A host whose stock has run out gets more within this, if etcd has any.
+constexpr Duration kLeaseTakes = 750ms;
 
 }  // namespace
 
@@ -18,10 +19,26 @@ bool ClaimBook::find_leased_port(ClaimRequest& request) const {
   for (const auto& [port, held] : claims_) {
     if (held.is_leased && held.confirmed && request.is_for(held.claimant.backend) &&
         held.claimant.owner == request.claimant.owner &&
-        (held.is_live() || (request.release && (held.has_lapsed() || !held.rests_until))))
+        (held.is_live() || (request.release && (held.has_lapsed() || !held.rests_since))))
       request.ports.push_back(port);
   }
+  for (auto claim = claims_.begin(); claim != claims_.end() && request.ports.empty(); ++claim) {
+    if (revives_lease(request, claim->first)) request.ports = {claim->first};
+  }
   return !request.ports.empty();
+}
+
+// A server that has missed its renewals gets its port back, for as long as that rests on this host.
+bool ClaimBook::revives_lease(const ClaimRequest& request, ServicePort port) const {
+  const auto found = claims_.find(port);
+  if (request.release || found == claims_.end()) return false;
+  const HeldClaim& held = found->second;
+  if (!held.is_leased || !held.confirmed || held.claimant.owner != request.claimant.owner ||
+      !request.is_for(held.claimant.backend) || !held.has_lapsed() || !leases_.holds(port))
+    return false;
+  ClaimRequest named = request;
+  named.ports = {port};
+  return !ClaimChange(std::move(named), claims_).revived.empty();
 }
 
 // All that wait share one write of the file and one change of the gate. They then go on as renewals.
@@ -69,12 +86,20 @@ TargetRivals ClaimBook::rivals_of(const ClaimRequest& request) const {
 std::vector<ServicePort> ClaimBook::assign_spare_ports() {
   std::map<ServiceId, std::vector<const ClaimRequest*>> asking;
   std::set<std::pair<uint16_t, std::string>> owners;
+  std::map<ServiceId, size_t> overdue;
   for (Waiting& waiting : portless_) {
     ClaimRequest& request = waiting.request;
     if (!request.release && !find_leased_port(request) && !is_drained(request.claimant) &&
         rivals_of(request).refusal.empty() &&
-        owners.emplace(request.claimant.backend, request.claimant.owner).second)
+        owners.emplace(request.claimant.backend, request.claimant.owner).second) {
       asking[request.any_port_of.value()].push_back(&request);
+      overdue[*request.any_port_of] +=
+          leases_.is_short() || Clock::now() - waiting.since > kLeaseTakes ? 1 : 0;
+    }
+  }
+  for (const auto& [service, count] : overdue) {
+    const size_t spare = count > 0 ? leases_.spare_ports(service).size() : 0;
+    if (count > spare) cut_rests_short(claims_, service, count - spare, Clock::now());
   }
   std::vector<ServicePort> fresh;
   for (const auto& [service, requests] : asking) {
@@ -104,7 +129,7 @@ std::vector<ServicePort> ClaimBook::assign_spare_ports() {
 void ClaimBook::guard_leases(ClaimRequest& request) const {
   const auto is_guarded = [&](ServicePort port) {
     const auto held = claims_.find(port);
-    return leases_.has(port) &&
+    return leases_.has(port) && !revives_lease(request, port) &&
            (held == claims_.end() || !held->second.confirmed || !(request.release || held->second.is_live()));
   };
   if (request.release) std::erase_if(request.ports, is_guarded);
@@ -116,23 +141,21 @@ void ClaimBook::guard_leases(ClaimRequest& request) const {
 // this host.
 void ClaimBook::rest_leased_ports() {
   const Clock::time_point now = Clock::now();
-  std::erase_if(claims_, [&](const auto& claim) {
-    return claim.second.rests_until.value_or(now) < now && !claim.second.has_intent;
-  });
+  end_rests(claims_, latest_->settings.services, now);
   std::vector<ServicePort> ended;
   std::vector<ServicePort> lapsed;
   for (auto& [port, held] : claims_) {
-    if (!held.is_leased || held.is_live() || held.rests_until) continue;
+    if (!held.is_leased || held.is_live() || held.rests_since) continue;
     if (!held.has_lapsed() || !held.is_dormant) {
       (held.has_lapsed() ? lapsed : ended).push_back(port);
-    } else if (held.ends + kPortRest < now) {
+    } else if (held.ends + kLeastPortRest < now) {
       leases_.give_up(port);
     }
   }
   if (ended.empty() && lapsed.empty()) return;
   tell_gate();
   save();
-  for (const ServicePort port : ended) claims_[port].rests_until = now + kPortRest;
+  for (const ServicePort port : ended) claims_[port].rests_since = now;
   for (const ServicePort port : lapsed) {
     if (HeldClaim& held = claims_[port]; held.has_lapsed()) held.is_dormant = true, held.ends = now;
   }

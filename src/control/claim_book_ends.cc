@@ -122,8 +122,7 @@ void ClaimBook::release_ended(Store& store) {
     ended.push_back(port);
     if (held.is_leased || (held.confirmed && held.has_lapsed())) lapsed.insert(port);
   }
-  // Or after a crash the file would vouch for a claim that etcd no longer has.
-  if (!ended.empty() || !is_saved_) save_or_doubt();
+  save_ends();
   if (ended.empty()) return;
   tell_gate();
   unlocked(mutex_, [&] { store.release_ports(self_, ended); });

@@ -76,7 +76,7 @@ ClaimChange::ClaimChange(ClaimRequest asked, const HeldClaims& claims) : request
     } else if (std::exchange(held, {}).has_lapsed()) {
       displaced.push_back(port);
     }
-    if (!held.is_in_force()) unwritten.push_back(port);
+    if (!held.is_in_force() && !held.is_leased) unwritten.push_back(port);
     note_new_targets(port, held);
   }
   if (!request.ports.empty()) return;
@@ -132,6 +132,7 @@ void ClaimChange::apply(HeldClaims& claims) const {
               .targets = held.targets,
               .is_shared = held.is_shared,
               .targeted_at = held.targeted_at,
+              .is_leased = held.is_leased,
               .server = held.server};
     } else if (!std::ranges::binary_search(live, port)) {
       held = {.claimant = request.claimant, .server = server_};

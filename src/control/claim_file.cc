@@ -57,6 +57,19 @@ HeldClaim decode_claim(json row, bool is_doubted) {
   return claim;
 }
 
+void decode_ends(const json& stored, HeldClaims& claims) {
+  for (const json& port : stored.value("lapsed", json::array())) {
+    const auto claim = claims.find({port.at(0), port.at(1)});
+    if (claim == claims.end() || claim->second.claimant.has_ended()) continue;
+    claim->second.ends = HeldClaim::Clock::now();
+    claim->second.is_dormant = true;
+  }
+  for (const json& row : stored.value("vanished", json::array())) {
+    if (const auto claim = claims.find({row.at(0), row.at(1)}); claim != claims.end())
+      claim->second.vanished_after = HeldClaim::kEnded + HeldClaim::Clock::duration{row.at(2)};
+  }
+}
+
 // Older files have no checksum.
 json read_checked(const std::filesystem::path& path) {
   json book = json::parse(std::ifstream(path));
@@ -144,12 +157,7 @@ HeldClaims ClaimFile::load() {
     if (stored.at("host") != host_) return;
     for (const json& row : stored.at("claims"))
       attempt([&] { claims[{row.at(0), row.at(1)}] = decode_claim(row, doubted); });
-    for (const json& port : stored.value("lapsed", json::array())) {
-      const auto claim = claims.find({port.at(0), port.at(1)});
-      if (claim == claims.end() || claim->second.claimant.has_ended()) continue;
-      claim->second.ends = HeldClaim::Clock::now();
-      claim->second.is_dormant = true;
-    }
+    decode_ends(stored, claims);
     // Version 0.5.0 kept none.
     if (!doubted && !exists(spare_path_, ignored)) std::ofstream(spare_path_) << with_checksum(stored);
   });
@@ -159,6 +167,7 @@ HeldClaims ClaimFile::load() {
 void ClaimFile::save(const HeldClaims& claims) const {
   json rows = json::array();
   json lapsed = json::array();
+  json vanished = json::array();
   for (const auto& [port, claim] : claims) {
     const auto& [backend, owner, processes, are_visible] = claim.claimant;
     json targets = json::array();
@@ -168,8 +177,11 @@ void ClaimFile::save(const HeldClaims& claims) const {
                     encode_processes(processes), are_visible, claim.unread, targets, claim.is_leased,
                     claim.server, claim.is_shared});
     if (claim.has_lapsed()) lapsed.push_back({port.service, port.port});
+    if (claim.vanished_after != HeldClaim::kEnded)
+      vanished.push_back({port.service, port.port, (claim.vanished_after - HeldClaim::kEnded).count()});
   }
-  const std::string text = with_checksum({{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}});
+  const std::string text = with_checksum(
+      {{"host", host_}, {"claims", std::move(rows)}, {"lapsed", lapsed}, {"vanished", vanished}});
   replace_file(path_, text);
   replace_memory_copy(path_, text);
   // It needs no sync, since a reboot ends the claims. One that is cut short fails its check.
@@ -181,7 +193,8 @@ void ClaimFile::save(const HeldClaims& claims) const {
 
 void ClaimFile::doubt() const {
   for (const std::filesystem::path& file : {latest_of(path_), path_}) {
-    if (exists(file)) rename(file, file.parent_path() / doubted_path_.filename());
+    std::error_code ignored;  // A claim must end though the disk is read-only.
+    rename(file, file.parent_path() / doubted_path_.filename(), ignored);
   }
 }
 

@@ -38,7 +38,7 @@ struct HeldClaim {
   Clock::time_point target_repeated_at{};  // By a renewal, which may be the next container's.
   Clock::time_point vanished_after{};      // If its target's end has ended it: when that was last seen.
   bool is_leased = false;  // Its port is one of the host's leases, and stays in etcd when it ends.
-  std::optional<Clock::time_point> rests_until{};  // Once such a claim has ended.
+  std::optional<Clock::time_point> rests_since{};  // Once such a claim has ended: see port_rests.h.
   // Tells its server from others. It stays through renewals, new targets, and that server's claim after a
   // lapse.
   uint64_t server = kUnknownServer;
@@ -109,7 +109,7 @@ class ClaimFile {
   // The last load() could not read all of it.
   bool is_damaged() const { return is_damaged_; }
   void save(const HeldClaims& claims) const;
-  // Makes load() doubt every claim, until the next save(). It needs no room on the disk.
+  // Makes load() doubt every claim, until the next save(). It needs no room on the disk, and never throws.
   void doubt() const;
 
  private:

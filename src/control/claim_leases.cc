@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "control/memory_copy.h"
+#include "control/port_rests.h"
 #include "control/replace_file.h"
 
 namespace ff {
@@ -81,6 +82,8 @@ std::vector<ServicePort> PortLeases::find_spare(ServiceId service, size_t count,
   asked_.notify_one();
   return found;
 }
+
+bool PortLeases::is_short() const { return shortage_ != kLeaseIsOnItsWay; }
 
 void PortLeases::give_up(ServicePort port) {
   if (const auto found = leases_.find(port); found != leases_.end()) found->second.is_held = false;
@@ -174,7 +177,7 @@ std::vector<ServicePort> PortLeases::choose_free(Store& store, ServiceId service
 void PortLeases::end_lapsed_claims(ServiceId service) {
   if (Clock::now() - asked_at_[service] > kBetweenBalances) return;
   std::vector<HeldClaim*> lapsed;
-  size_t coming = spare_ports(service).size();
+  size_t coming = spare_ports(service).size() + rested_ports(claims_, service, Clock::now()).size();
   for (auto& [port, held] : claims_) {
     if (port.service != service || !held.is_dormant || has(port)) continue;
     if (held.has_lapsed()) lapsed.push_back(&held);

@@ -21,10 +21,14 @@ class PortLeases {
   // Once the book has its file.
   void start();
   bool has(ServicePort port) const { return leases_.contains(port); }
+  // And is not giving it up.
+  bool holds(ServicePort port) const { return has(port) && leases_.at(port).is_held; }
   std::vector<ServicePort> spare_ports(ServiceId service) const;
   // Up to `count` ports that the forwarders lead here, and that have no claim. From then on it keeps some
   // spare.
   std::vector<ServicePort> find_spare(ServiceId service, size_t count, ClaimsRead read);
+  // Its last try for more has failed.
+  bool is_short() const;
   // Why there are too few.
   const std::string& shortage() const { return shortage_; }
   void give_up(ServicePort port);

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <compare>
-#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -47,7 +46,6 @@ class Claims {
   NodeId owner(ServicePort port) const;
   void set(ServicePort port, NodeId host);
   std::vector<ServicePort> ports_of(NodeId host) const;
-  void each(const std::function<void(ServicePort, NodeId)>& visit) const;
 
   // They are complete up to here. kNone in a fabric that has never had a claim.
   EtcdRevision read_to() const { return read_to_; }

@@ -88,6 +88,31 @@ def test_nothing_is_confirmed_that_a_full_disk_would_lose(fabric: Fabric) -> Non
     assert [fabric.post(EAST, request) for request in requests] == [200] * 3
 
 
+def live_ports(fabric: Fabric) -> list[int]:
+    return [row["port"] for row in json.loads(fabric.get(EAST, "/claims"))["claims"] if row["live"]]
+
+
+def test_a_claim_that_ends_without_etcd_stays_ended_through_restarts(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7778&owner=bystander&ttl_s=3600") == 200
+    assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=3600") == 200
+    assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=5") == 200
+    fabric.kill("etcd")
+    restart(fabric)
+    eventually(lambda: [0, 7777] in json.loads(book(fabric).read_text())["lapsed"])
+    restart(fabric)
+    assert live_ports(fabric) == [7778]
+
+
+def test_claims_end_though_the_disk_has_turned_read_only(fabric: Fabric) -> None:
+    assert fabric.post(EAST, "/claim?ports=7777&owner=a&ttl_s=3600") == 200
+    assert fabric.post(EAST, "/claim?ports=7778&owner=b&ttl_s=5") == 200
+    folder = book(fabric).parent
+    subprocess.run(["mount", "--bind", "-o", "ro", folder, folder], check=True)
+    assert fabric.post(EAST, "/release?ports=7777&owner=a") in {200, 503}
+    eventually(lambda: claimed(fabric) == [])
+    assert fabric.post(WEST, "/claim?ports=7777-7778") == 200
+
+
 def test_a_damaged_row_costs_no_other_claim(fabric: Fabric) -> None:
     assert fabric.post(EAST, "/claim?ports=7777-7778&owner=a&ttl_s=0") == 200
     fabric.kill(EAST)

@@ -113,6 +113,29 @@ def test_a_claim_that_lapses_keeps_its_players_and_its_port_rests(
     assert not reaches_a_server(fabric, 5000)
 
 
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_a_lapsed_claim_gets_its_own_port_back(
+    files: Fabric, monkeypatch: pytest.MonkeyPatch, is_drained: bool
+) -> None:
+    fabric = start(files, "20000-20999")
+    port = claim_any(fabric, "match")
+    aim_at(monkeypatch, port)
+    fabric.play(5000)
+    claim_any(fabric, "match", ttl_s=1)
+    eventually(lambda: states(fabric).get(port) == "ended")
+    if is_drained:
+        fabric.run("backend", "drain", "east/host0")
+        eventually(lambda: any(backend["draining"] for backend in fabric.status(EAST)["backends"]))
+    assert claim_any(fabric, "match") == port
+    assert_goes_on(fabric, 5000)
+    eventually(lambda: reaches_a_server(fabric, 5100))
+    fabric.restart(EAST)
+    assert claim_any(fabric, "match") == port
+    on(fabric, EAST, "release", "any", "--owner", "match")
+    assert not reaches_a_server(fabric, 5000)
+    assert states(fabric)[port] == "ended"
+
+
 def test_the_oldest_lapsed_claim_makes_way_when_no_port_is_free(
     files: Fabric, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -3,7 +3,10 @@
 // lines, which are counted, and never delays a packet.
 #pragma once
 
+#include <boost/asio/steady_timer.hpp>
+
 #include "control/admin/endings.h"
+#include "control/background.h"
 #include "control/config/config.h"
 
 namespace ff {
@@ -11,19 +14,26 @@ namespace ff {
 class FlowLog {
  public:
   // `wake` makes the packet thread call collect().
-  explicit FlowLog(std::function<void()> wake);
-  // A write that hangs is left behind.
-  ~FlowLog();
+  explicit FlowLog(std::function<void()> wake) : wake_(std::move(wake)) {}
+  ~FlowLog() { writer_.stop(); }
 
   void collect(std::span<const EndingLog* const> logs, const std::shared_ptr<const Config>& config,
                const std::shared_ptr<const Membership>& membership);
-  uint64_t left_out() const;
+  uint64_t left_out() const { return left_out_; }
 
  private:
-  struct Writer;
+  void write(const std::vector<Ending>& endings, const Config& config);
 
-  std::shared_ptr<Writer> writer_;
+  std::function<void()> wake_;
   bool has_started_ = false;
+  std::atomic<bool> is_busy_ = false;
+  std::atomic<uint64_t> left_out_ = 0;
+
+  // The writer's.
+  Background writer_;
+  boost::asio::steady_timer rest_{writer_.io()};
+  HostNames host_names_;
+  bool has_warned_ = false;
 };
 
 }  // namespace ff
