@@ -425,6 +425,7 @@ Entries from before 0.5.0 use these names:
 
 ### UDP flows
 
+- [A second restart forgot the time that an agent had been away](bugs/forgotten-absence.md) (0.6.1)
 - [Two brief restarts of a server ended its UDP flow](bugs/brief-closures.md) (0.4.0)
 - [The news of quiet flows came in bursts](bugs/bursts-of-quiet-flows.md) (0.4.0)
 - [Ended UDP flows shut out TCP](bugs/ended-udp-flows.md) (0.4.0)
@@ -516,6 +517,8 @@ Entries from before 0.5.0 use these names:
 
 ### Restarts and recovery
 
+- [After a handover with no watermark, every older ledger looked newer](bugs/ledger-counted-from-zero.md) (0.6.1)
+- [With over 16 copies, a new home dropped a silent host's votes](bugs/four-bits-of-copies.md) (0.6.1)
 - [An agent that moved while etcd was down lost its players](bugs/a-move-without-etcd.md) (0.4.0)
 - [A restored hold of a flow that had ended](bugs/a-restored-hold.md) (0.5.0)
 - [A table whose agent was away for 15 s](bugs/absent-agents-table.md) (0.5.0)
@@ -599,6 +602,12 @@ Entries from before 0.5.0 use these names:
 
 ### Claims and Kubernetes
 
+- [A lapsed claim of `any` could not be renewed](bugs/lapsed-lease-lost-its-port.md) (0.6.1)
+- [`any` gave a console the port at which its old flow still lasted](bugs/port-came-back-too-soon.md) (0.6.1)
+- [With a read-only `state_dir`, no claim ever ended](bugs/claims-on-a-read-only-disk.md) (0.6.1)
+- [Without etcd, a restart revived an ended claim](bugs/ended-claim-came-back.md) (0.6.1)
+- [A cut-off node's GameServers stayed ready, at ports that other matches got](bugs/cut-off-node-stayed-ready.md) (0.6.1)
+- [The next agent claimed again for a pod that had gone](bugs/gone-pod-after-a-rollout.md) (0.6.1)
 - [A claim outlived its process, or lapsed under it](bugs/claims-and-processes.md) (0.4.0)
 - [Claims in the first moments of an agent](bugs/claims-at-an-agents-start.md) (0.4.0)
 - [Claims in a burst got no answer, and an owner's release got 409](bugs/claims-in-a-burst.md) (0.4.0)
