@@ -19,10 +19,6 @@ constexpr size_t kBatch = 16;
 
 uint64_t hash_of_tuple(Tuple tuple) { return scramble(tuple.key()); }
 
-bool answers_question(const Message& message) {
-  return message.has_sack && static_cast<int32_t>(message.ack - message.sack_end) >= 0;
-}
-
 }  // namespace
 
 Clients::Clients(const Plan& plan, int worker, const World& world, Outlet& outlet, Time now)
@@ -211,12 +207,7 @@ void Clients::note_route(const Message& message, uint8_t site, Time now) {
     note_path(story, path, world_->record, now, has_ids ? std::nullopt : std::optional(message.ack));
   }
   if (now <= story.ended) note_move(story, path, world_->record, now);
-  // An answer to the fabric's own question may go no further, so no delay is counted from it.
-  if (site != story.last_site && answers_question(message)) {
-    story.sites_seen |= 1U << site;
-  } else {
-    story.note_site(site, now);
-  }
+  story.note_site(site, now);
   update_rtt(client);
   if (!may_be_blocked) return;
   if (const auto obstacle = world_->record.obstacle(path, story.server, story.convergence, now)) {

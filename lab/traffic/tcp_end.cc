@@ -193,14 +193,6 @@ uint32_t TcpEnd::bare_seq() const {
 
 void TcpEnd::send_ack(Time now, Effects& effects) { emit(tcp::kAck, bare_seq(), now, effects); }
 
-// RFC 2883. Only the fabric looks at this report, so it is made only for the fabric's own bytes.
-void TcpEnd::report_duplicate(const Message& duplicate, Time now, Effects& effects) {
-  Message& answer = emit(tcp::kAck, bare_seq(), now, effects);
-  answer.has_sack = true;
-  answer.sack_end = duplicate.end_seq();
-  answer.sack_length = duplicate.length;
-}
-
 // Otherwise the ACK leaves as soon as the program has read the data.
 void TcpEnd::plan_ack(Time now) {
   received_at_ = now;
@@ -329,8 +321,6 @@ void TcpEnd::receive_open(const Message& message, Time now, Effects& effects) {
   }
   if (message.has(tcp::kSyn)) return challenge(now, effects);
   const bool has_data = message.end_seq() != message.seq;
-  if (message.length == 1 && message.tag.conn == kNoConn && before(message.seq, rcv_nxt_))
-    return report_duplicate(message, now, effects);
   if (!is_in_window(message)) return has_data ? send_ack(now, effects) : challenge(now, effects);
   if (!message.has(tcp::kAck)) return;
   if (before(snd_nxt_, message.ack) || before(message.ack, snd_una_ - kWindowBytes)) {

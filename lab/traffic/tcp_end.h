@@ -103,7 +103,6 @@ class TcpEnd {
   void send_syn(Time now, Effects& effects);
   void send_piece(Piece& piece, Time now, Effects& effects);
   void send_ack(Time now, Effects& effects);
-  void report_duplicate(const Message& duplicate, Time now, Effects& effects);
   void plan_ack(Time now);
   void note_data_sent(Time now) { is_interactive_ = is_interactive_ || now - kDelayedAck < received_at_; }
   void challenge(Time now, Effects& effects);

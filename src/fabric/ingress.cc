@@ -1,6 +1,5 @@
 #include "fabric/ingress.h"
 
-#include "fabric/tcp/early_sacks.h"
 #include "packet/fragment.h"
 
 namespace ff {
@@ -133,7 +132,6 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (!node_.services.find(key.flow) && !node_.services.may_be_served_elsewhere(key.flow))
     return refuse_unserved(packet);
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
-  if (is_needless_answer(packet)) return node_.counters.add(Counter::kNeedlessAnswers);
   if (packet.has(tcp::kRst) && admission().take_proof(key, packet)) return;
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received, name)) return;
   if (packet.kind == PacketKind::kTcp && openings_.keep_after_syn(key, packet, received)) return;

@@ -265,38 +265,6 @@ TEST_P(Agreement, ALostFinIsTheProbeAndThenJoinsTheLostWrite) {
       kOldPackets + 4, false);
 }
 
-// A write is acknowledged, the next is lost, and so is what `second` sends. The fabric asks, and SACKs.
-Script early_sack(Duration between, const Script& second, uint32_t from, uint32_t to) {
-  return [=](Dialogue& d) {
-    d.client.set_path(230ms);
-    d.listen(230ms);
-    d.accept();
-    d.write(10);
-    d.listen(230ms);
-    d.ack(11);
-    d.write(10);
-    d.listen(between);
-    second(d);
-    d.listen(200ms);
-    d.send(kAck, -9000, 11, 1);
-    d.listen(20ms);
-    d.early_sack(from, to);
-    d.listen(300ms);
-    d.ack(21);
-    d.listen(300ms);
-  };
-}
-
-TEST_P(Agreement, ASackForALostFinBringsTheLostWriteAtOnceAndItsAckSoonBringsTheFin) {
-  allow_tail_loss_probes();
-  expect(early_sack(90ms, &Dialogue::close, 21, 22), 7, false);
-}
-
-TEST_P(Agreement, ASackForAPartOfALoneSegmentDoesNothing) {
-  allow_tail_loss_probes();
-  expect(early_sack(10ms, [](Dialogue& /*d*/) {}, 12, 21), 4, false);
-}
-
 TEST_P(Agreement, WithAFullCongestionWindowTheProbeIsANewSegment) {
   allow_tail_loss_probes();
   expect(

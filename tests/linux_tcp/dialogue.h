@@ -58,16 +58,6 @@ class Dialogue : public Transcript {
     client.receive(message);
   }
 
-  // As a home sends it, which knows only the ISNs.
-  void early_sack(uint32_t from, uint32_t to) {
-    cue_ = client.now();
-    Message message{.tuple = tuple_, .flags = tcp::kAck, .seq = kServerIsn + 1 + 8192, .ack = isn_};
-    message.has_sack = true;
-    message.sack_end = isn_ + to;
-    message.sack_length = static_cast<uint16_t>(to - from);
-    client.receive(message);
-  }
-
   void shut_window(bool shuts) {
     cue_ = client.now();
     Message message{.tuple = tuple_, .flags = tcp::kAck, .seq = kServerIsn + 1, .ack = isn_ + acked_};

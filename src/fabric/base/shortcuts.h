@@ -10,6 +10,7 @@
 
 namespace ff {
 
+// `early-sacks` switches nothing. It keeps its place so that command lines and seeds keep their meaning.
 #define FF_SHORTCUTS(X)                           \
   X(kOffers, "offers")                            \
   X(kOverdueSites, "overdue-sites")               \

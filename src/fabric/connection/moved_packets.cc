@@ -2,7 +2,6 @@
 
 #include "fabric/base/numbers.h"
 #include "fabric/placement/host_choice.h"
-#include "fabric/tcp/early_sacks.h"
 #include "hashing/mix.h"
 
 namespace ff {
@@ -50,8 +49,6 @@ void MovedPackets::on_moved(Peer& from, msg::Moved moved) {
   const Vote* vote = home_.votes().best_vote(key);
   Peer* host = vote != nullptr ? node_.peers.find(vote->host) : nullptr;
   const bool host_lives = host != nullptr && node_.peers.alive(*host);
-  if (host_lives && from.info.site == node_.self.site && moved.received + 2 * kBeat > node_.clocks.ballot())
-    send_early_sack(node_.ports, node_.counters, packet, vote->isns());
   if (moved.is_copy && !(host_lives && host->info.site == node_.self.site)) return;
   if (!host_lives && pass_to_voter(from, key, moved)) return;
   Peer* next = host_lives ? forwarder_near(node_, home_.seats(), key.shard, *host) : nullptr;

@@ -42,9 +42,6 @@ void Cases::take(Case& open_case, const Packet& packet, Time received, DatagramN
   // A client's ICMP error that waited out a cut could end the tuple's next flow at the server.
   if (packet.kind == PacketKind::kIcmpError && !packet.flow.is_tcp() && !node_.peers.has_quorum())
     return node_.counters.add(Counter::kDropNoRoute);
-  // A host across the cut draws this from a young client that may be idle, and would go on afterwards.
-  if (!node_.peers.has_quorum() && old_byte_reported_by(packet))
-    return node_.counters.add(Counter::kDropNoRoute);
   open_case.backlog.keep(node_, budget_, packet.bytes, received, name);
   node_.notifier.hear(packet);
   open_case.quiet = false;

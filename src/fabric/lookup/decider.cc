@@ -168,6 +168,8 @@ Facts Decider::facts_of(const Case& open_case) const {
       std::min(facts.silence->length, facts.since_own_pause) >= watched)
     facts.silence->length += std::max(facts.since_asked - watched, Duration{});
   if (open_case.stay.begun()) facts.presence = open_case.stay.presence(now);
+  const Peer* host = node_.peers.find(open_case.likeliest().host);
+  facts.doubted = host != nullptr && node_.peers.doubted(*host);
   facts.backlog = kEndingTakes * static_cast<int64_t>(cases_.size());
   if (open_case.probed_at) facts.since_probe = now - *open_case.probed_at;
   if (node_.services.graces().size() > 1) facts.spared_for = spared_for(open_case, facts);

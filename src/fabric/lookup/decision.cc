@@ -128,12 +128,20 @@ bool is_newcomer(const Facts& facts) {
          facts.candidates != Candidates::kNone;
 }
 
+// A host beyond the cut asks some idle clients whether their way is back, and those would outlast the split.
+// A client whose server waits for its ACK soon sends another.
+bool may_be_idle_canary(const Facts& facts) {
+  const Duration into_outage = facts.silence->outage() - facts.presence->since_packet;
+  return facts.isolated && !facts.doubted && facts.presence->has_only_acked_once &&
+         into_outage >= kHarmlessGap - 2 * kBeat;
+}
+
 // A client answers one probe in 500 ms. One half way through the stay shows that it is unbroken, and leaves
 // the client free to answer when the proof is due. A far client is free sooner, so both are also tried
 // `early`.
 Decision probe_for_proof(const Facts& facts, Duration stuck, Duration due_in, Duration early) {
   const Presence& client = *facts.presence;
-  if (client.since_packet > kClientRetriesWithin) return wait();
+  if (client.since_packet > kClientRetriesWithin || may_be_idle_canary(facts)) return wait();
   const Duration since_half_way = stuck - (is_newcomer(facts) ? kNewcomersStay / 2 : kBetweenProbes);
   if (since_half_way < -early) return wait(-early - since_half_way);
   if (since_half_way < Duration{})

@@ -56,6 +56,7 @@ struct Facts {
   bool routed = false;    // A candidate is known to have admitted the tuple.
   size_t sites_lost = 0;  // If that candidate's whole site is silent: how many fell silent together.
   bool stalled = false;   // That candidate's kernel answers, so its verdict will come late or not at all.
+  bool doubted = false;   // Its trouble is more than our own link's, so the homes probe its clients.
   bool tied = false;      // A candidate has votes at enough homes to meet every quorum.
   bool homes_answered = false;     // A quorum or, with none in sight, all in sight if they meet every quorum.
   bool hosts_answered = false;     // Every host of a current membership has denied the tuple, or is dead.

@@ -137,7 +137,8 @@ Presence Stay::presence(Time now) const {
           .since_packet = now - last_.value_or(now),
           .gap = longest_gap_,
           .resident = resident_,
-          .since_pause = pause_ended_at_ ? now - *pause_ended_at_ : Duration::max()};
+          .since_pause = pause_ended_at_ ? now - *pause_ended_at_ : Duration::max(),
+          .has_only_acked_once = seq_ && !first_bytes_ && longest_gap_ == Duration{}};
 }
 
 void Stay::see(Time at, bool pause_hides_nothing) {

@@ -16,6 +16,7 @@ struct Presence {
   Duration gap{};                          // The longest between its packets. Zero until it has sent two.
   bool resident = false;                   // It also sent here before the outage was noticed.
   Duration since_pause = Duration::max();  // Since a packet that ended a longer one than probes leave.
+  bool has_only_acked_once = false;
 
   // Its next packet may be too late for a deadline.
   bool is_sparse() const { return gap == Duration{} || gap >= kSteadyGap; }

@@ -27,7 +27,7 @@ class Canaries {
     if (now >= ask_at_) {
       ask_at_ = Time::max();
       for (const Canary& canary : canaries_) {
-        if (canary.is_silent() && has_quorum) ends.ask_client(*canary.hold, 0, Counter::kProbeCanary);
+        if (canary.is_silent() && has_quorum) ends.ask_client(*canary.hold, Counter::kProbeCanary);
       }
     }
     if (now < answers_due_) return std::min(ask_at_, answers_due_);

@@ -36,7 +36,7 @@ class Handshakes {
     of(hold).hold = HoldId::kNone;
     timer.round_began_ms = ClientTimer::clock_ms(at);
     // If the handshake's own last ACK was lost, we would time something else.
-    if (is_bare_ack(last) && !is_beyond_a_hole(hold, last) && !old_byte_reported_by(last)) {
+    if (is_bare_ack(last) && !is_beyond_a_hole(hold, last)) {
       const Duration trip = 1ms * std::max<uint16_t>(timer.round_began_ms - of(hold).admitted_ms, 1);
       if (trip > kLongestRoundTrip) return;
       timer.trip = ClientTimer::span_of(trip);

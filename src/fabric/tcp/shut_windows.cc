@@ -1,7 +1,5 @@
 #include "fabric/tcp/shut_windows.h"
 
-#include "fabric/tcp/early_sacks.h"
-
 namespace ff {
 namespace {
 
@@ -68,18 +66,10 @@ void ShutWindows::guard(Hold& hold, Time began, TokenBucket& allowance) {
   // shorter timeout.
   const bool is_credible = ways_.access(guard.timer, guard.site) <= kLongestAccess;
   if (guard.timer.estimate().timeout > (is_credible ? kLongestTimeout : kOutageAllowed)) return;
-  const bool asks = needs_question(guard);
-  const bool guards = needs_guard(guard);
-  if (!(asks || guards) || !allowance.take(now())) return;
-  if (asks) ask_what_is_missing(ends_, hold, guard.timer.is_busy(now()));
-  if (!guards) return;
+  if (!needs_guard(guard) || !allowance.take(now())) return;
   lent_.take_back(hold);
   mark(hold, hold.timer(), true);
-  guard.due = began + kQuickRouter + kGuardsTick / 2 - ways_.from(guard.site);
-  if (!asks || guard.due <= now() + kGuardsTick) {
-    guard.step = Guard::Step::kCut;
-    guard.due = now();
-  }
+  guard.due = now();
   guards_.try_emplace(hold.id, std::move(guard));
 }
 
@@ -91,19 +81,6 @@ bool ShutWindows::needs_guard(const Guard& guard) const {
   if (!node_.settings.takes(Shortcut::kShutWindows) || guard.timer.is_busy(now())) return false;
   const Duration resent = timeout + std::max(timeout, 2 * smoothed + 2 * longest_way(guard));
   return resent + detour(guard) + kTimerError / 2 + kSlowFabric + kGuardsTick > kOutageAllowed;
-}
-
-// Unless both segments would be in time behind a shut window. A SACK that follows the loss probe too closely
-// counts for nothing, and spoils the server's own.
-bool ShutWindows::needs_question(const Guard& guard) const {
-  auto [smoothed, timeout] = guard.timer.estimate();
-  const Duration way = longest_way(guard);
-  const Time sack_comes = now() + way + 2 * ways_.access(guard.timer, guard.site);
-  if (sack_comes > guard.began + kQuickRouter / 2 + std::min(2 * smoothed, timeout)) return false;
-  // The ACKs that are on their way to a busy client start its timer again.
-  if (guard.timer.is_busy(now())) timeout += guard.timer.trip;
-  return timeout + 2 * way + detour(guard) + kTimerError / 2 + kSlowFabric > kOutageAllowed &&
-         node_.settings.takes(Shortcut::kEarlySacks);
 }
 
 // Linux keeps a bare ACK's number within the window, so one that follows the shutting proves nothing.
@@ -237,10 +214,7 @@ void ShutWindows::step_toward_shutting(Guard& guard) {
     guard.due = now() + kRouterSpreads - ways_.from(guard.site);
   }
   if (guard.due > now()) return;
-  if ((guard.step == Step::kAsking || guard.step == Step::kMoving) && needs_question(guard))
-    ask_what_is_missing(ends_, *guard.hold, /*is_busy=*/false);
-  guard.step = guard.step == Step::kAsking ? Step::kCut : Step::kBack;
-  if (guard.step == Step::kCut) return;
+  guard.step = Step::kBack;
   guard.due =
       guard.began + std::min(guard.timer.estimate().timeout - kTimerError, kLatestShut) - longest_way(guard);
   if (guard.due <= now()) shut(guard);

@@ -2,9 +2,9 @@
 //
 // With two segments out, Linux's loss probe repeats the newer and starts the timer again, and the SACK for it
 // counts for nothing if it is quicker than the shortest round trip so far. But no probe is sent beyond a shut
-// window, and the timeout then resends the oldest segment. So in a gap a far client is asked what it has lost
-// (early_sacks.h), and then its window is shut for as long as that timeout may fire. If a probe has left
-// first, its segment is kept from the server until Linux would believe the SACK. See docs/internals/tcp.md.
+// window, and the timeout then resends the oldest segment. So in a gap a far client's window is shut for as
+// long as that timeout may fire. If a probe has left first, its segment is kept from the server until Linux
+// would believe the SACK. See docs/internals/tcp.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -46,9 +46,8 @@ class ShutWindows {
 
   struct Guard {
     enum class Step : uint8_t {
-      kAsking,  // A near host's first question may come before a quick router has moved the client.
       kCut,     // No client of its site is back.
-      kMoving,  // The router is a slow one, so it is asked once more.
+      kMoving,  // The router is a slow one, and has moved only the first.
       kBack,
       kShut,
       kOpened,  // Packets may be lost or overtake each other, so the window is opened twice.
@@ -57,7 +56,7 @@ class ShutWindows {
     Hold* hold = nullptr;
     ClientTimer timer{};
     uint16_t window = timer.window;  // The server's last.
-    Step step = Step::kAsking;
+    Step step = Step::kCut;
     SiteId site = 0;              // Where its client was before the gap.
     bool is_gap_certain = false;  // A site that has only fallen silent may be idle, or have stalled.
     Time began;                   // The gap.
@@ -74,7 +73,6 @@ class ShutWindows {
   Duration longest_way(const Guard& guard) const { return ways_.longest(guard.timer, guard.site); }
   Duration detour(const Guard& guard) const { return longest_way(guard) - Duration{guard.timer.trip} / 2; }
   bool needs_guard(const Guard& guard) const;
-  bool needs_question(const Guard& guard) const;
   Guard* guard_of(const Hold& hold) {
     const auto found = guards_.find(hold.id);
     return found != guards_.end() ? &found->second : nullptr;

@@ -1,7 +1,5 @@
 #include "fabric/tcp/tcp_ends.h"
 
-#include "fabric/tables/window.h"
-
 namespace ff {
 
 // An open client's answer has its true numbers, and draws an exact RST from a host that has no socket for it.
@@ -17,14 +15,10 @@ void TcpEnds::nudge(const Hold& hold, Direction direction) const {
       hold.backend, build_unreachable(buffer, hold.flow, direction, Unreachable::kHost, hold.server_acked));
 }
 
-// An old byte is always answered, unlike a bare ACK.
-void TcpEnds::ask_client(const Hold& hold, uint32_t bytes_before_syn, Counter why) const {
-  static constexpr std::array<uint8_t, 1> kByte{};
-  const bool is_past = hold.server_next - hold.attempt_server_isn <= window::kLargestWindow;
-  if (hold.open() && (hold.attempt != Hold::Attempt::kNone || !is_past)) return;
-  const uint32_t ack = hold.open() ? hold.client_acked : hold.attempt_isn + 1;
-  const uint16_t window = std::max<uint16_t>(hold.timer().window, 1);
-  send_to_client(hold, {hold.attempt_server_isn - bytes_before_syn, ack, tcp::kAck, window, kByte}, why);
+// Its ack is old too. A NAT that finds the segment invalid answers with a RST of that number, and Linux takes
+// one that is a single number behind once it has had a FIN. A BSD client may take the window from it.
+void TcpEnds::ask_client(const Hold& hold, Counter why) const {
+  send_to_client(hold, {hold.server_acked - 1, hold.client_acked - 2, tcp::kAck, hold.timer().window}, why);
 }
 
 // The client may be open though its handshake's last ACK has not come.
@@ -61,7 +55,7 @@ void TcpEnds::send_to_server(const Hold& hold, const Segment& segment) const {
 
 void TcpEnds::send_to_client(const Hold& hold, const Segment& segment, Counter why) const {
   counters_.add(why);
-  std::array<uint8_t, kMaxHeaderBytes + 1> buffer;
+  std::array<uint8_t, kMaxHeaderBytes> buffer;
   players_.send_to_player(hold.flow.client.address,
                           build_tcp(buffer, hold.flow, Direction::kToClient, segment));
 }
