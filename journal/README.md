@@ -399,6 +399,7 @@ Entries from before 0.5.0 use these names:
 - [Packets that moved a gate's numbers](bugs/unverified-packets.md) (0.3.0)
 - [A far exit's death makes TCP late](bugs/far-exits.md) (0.5.1)
 - [Two failed attempts at a nudge that sets no error](bugs/nudge-without-an-error.md) (0.5.1)
+- [The question with an old byte, and the early SACK, harmed connections](bugs/old-byte-and-early-sack.md) (0.6.1)
 
 ### Resetting a dead host's clients
 
