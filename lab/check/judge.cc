@@ -196,7 +196,9 @@ void add_to_story(Story& story, const Observation& seen, const Record& record) {
     story.worst_delay = std::max(story.worst_delay, seen.span);
   } else if (seen.site == story.last_site && seen.at >= story.moved_at) {
     const Duration path = record.one_way(seen.site, record.server(seen.server).site);
-    story.fabric_delay = std::max({story.fabric_delay, seen.at - story.moved_at - path, Duration::zero()});
+    // Otherwise a packet has come since the move, and this one ends a later move that was not timed.
+    if (seen.written <= story.moved_at)
+      story.fabric_delay = std::max({story.fabric_delay, seen.at - story.moved_at - path, Duration::zero()});
     story.moved_at = kNever;
   }
 }

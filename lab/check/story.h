@@ -115,7 +115,7 @@ struct Observation {
   uint32_t packets = 0;
   uint32_t stream_errors = 0;
   Time at;          // The last packet's arrival; for kLost, when it was sent.
-  Time written;     // kStall and kLost.
+  Time written;     // kStall and kLost. kArrived: when the newest packet before it was sent.
   Duration span{};  // kClosed: the worst delay. kStall: the first retry. kLost: from `at` to the retry.
 };
 

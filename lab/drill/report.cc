@@ -14,7 +14,8 @@ using Json = nlohmann::ordered_json;
 
 // Beyond these, the network was not the one that the scenario describes.
 constexpr double kMostRelayOverflow = 0.001;
-constexpr Duration kMostRelayLateness = 50ms;  // At the 99th percentile.
+constexpr Duration kMostRelayLateness = 50ms;   // At the 99th percentile.
+constexpr Duration kLongestRelayStall = 150ms;  // After a longer one the sites may suspect each other.
 
 Json counters_of(const RoleCost& role) {
   CounterTotals totals = role.counters;
@@ -180,6 +181,11 @@ std::string void_reason(const Outcome& outcome, const Measurements& measurements
     return fmt::format("the wide-area relay was {} ms late for one datagram in a hundred",
                        relay.lateness(0.99) / 1ms);
   }
+  // That is a fault which the scenario did not ask for, unless the nodes stood still as well. A run that has
+  // borne it without a miss has shown no less for that.
+  const Duration stall = relay.lateness(1) - length_of(measurements.standstills);
+  if (stall > kLongestRelayStall && outcome.violations > 0)
+    return fmt::format("the wide-area relay stalled for {} ms", stall / 1ms);
   return measurements.void_reason;
 }
 

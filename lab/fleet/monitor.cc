@@ -74,10 +74,12 @@ void Monitor::refresh(size_t node) {
   // Two threads' answers may arrive out of order.
   for (const auto& [name, count] : flatten((*status)["counters"]))
     counters[name] = std::max(counters[name], count);
-  uint64_t busy = 0;
-  for (auto& [each, counted] : known.counters_by_run) busy += counted["refused_connections.busy"];
+  // An ingress says `busy` only of itself. If its voters or its host are late, it says `timeout`.
+  uint64_t late = 0;
+  for (auto& [each, counted] : known.counters_by_run)
+    late += counted["refused_connections.busy"] + counted["refused_connections.timeout"];
   // In slow motion a node has a core of its own, so a wait for one excuses nothing.
-  overloads_.note(node, used_at, usage.cpu_s + (is_slowed_ ? 0 : usage.waited_s), busy);
+  overloads_.note(node, used_at, usage.cpu_s + (is_slowed_ ? 0 : usage.waited_s), late);
   if (known.behind_since && run == known.last_run) {
     const bool is_forwarder = status->contains("seats");
     if (is_forwarder)

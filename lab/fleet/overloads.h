@@ -13,7 +13,7 @@ namespace ff::lab {
 
 class Overloads {
  public:
-  // A node's totals so far: the time that it has run or waited to run, and its refusals as `busy`.
+  // A node's totals so far: the time that it has run or waited to run, and its refusals for want of time.
   void note(size_t node, Time now, double wanted_s, uint64_t refused) {
     Last& last = last_.try_emplace(node, Last{now, wanted_s, now}).first->second;
     const Time before = std::exchange(last.counted_at, now);

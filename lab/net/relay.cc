@@ -123,20 +123,21 @@ class Relay::Lane {
 
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "relay");
-    while (!stop.stop_requested()) {
+    for (Time start = clock_now(); !stop.stop_requested();) {
       const Time idle_until = clock_now() + kIdleWait;
       const auto ready =
           poller_.wait_until(waiting_.empty() ? idle_until : std::min(idle_until, waiting_.front().due));
-      const Time start = clock_now();
+      // If this pass is overdue, the thread has stalled, and datagrams may have lain in the sockets since.
+      const Time due = std::exchange(start, clock_now()) + kPass + kIdleWait;
       conditions_ = network_.conditions();
-      for (const uint32_t inlet : ready) read(inlet, start);
+      for (const uint32_t inlet : ready) read(inlet, std::min(start, due));
       send_due();
       std::this_thread::sleep_for(start + kPass - clock_now());
     }
   }
 
   // Empties the socket unless it fills as fast as it is read.
-  void read(uint32_t inlet, Time pass_start) {
+  void read(uint32_t inlet, Time unread_since) {
     constexpr int kMaxBatches = 256;
     UdpSocket& socket = inlets_[inlet].socket;
     for (int batch = 0; batch == 0 || (!socket.drained() && batch < kMaxBatches); ++batch) {
@@ -147,7 +148,7 @@ class Relay::Lane {
         if (is_on_broken_path(datagram, inlets_[inlet].route) ||
             answers_for_kernel(datagram, inlets_[inlet].route))
           continue;
-        accept({.due = now, .inlet = inlet, .unread_us = static_cast<uint32_t>((now - pass_start).count())},
+        accept({.due = now, .inlet = inlet, .unread_us = static_cast<uint32_t>((now - unread_since).count())},
                datagram.bytes);
       }
     }

@@ -102,6 +102,7 @@ bool Servers::handle_smoothly(uint32_t slot, const Handed& handed, Time now) {
     return false;
   ++session.later_packets;
   session.last_packet = now;
+  session.last_sent = std::max(session.last_sent, message.tag.sent);
   if (message.length > 0) note_delay(session, now - message.tag.written);
   ends_timers_.set(slot, session, session.talker.ends_deadline());
   return true;
@@ -172,6 +173,7 @@ void Servers::accept(const Handed& handed, Time now) {
              [&](uint32_t any) { return hash_of_session(sessions_[any].tuple, sessions_[any].server); });
   session.site = message.tag.site;
   session.last_packet = now;
+  session.last_sent = message.tag.sent;
   session.talker = Talker(message.tuple,
                           {.conn = conn,
                            .retransmit = conn == kNoConn ? 0s : from_ms(traffic.retransmit_ms),
@@ -196,14 +198,18 @@ void Servers::count_accepted(ServerId server, Time now) {
 void Servers::count(Session& session, const Message& message, Time now) {
   ++session.later_packets;
   session.last_packet = now;
-  if (message.tag.conn == kNoConn || message.tag.site == session.site) return;
+  // One that has been overtaken shows no move, and must not hide the next.
+  if (message.tag.conn == kNoConn || message.tag.sent < session.last_sent) return;
+  const Time sent_before = std::exchange(session.last_sent, message.tag.sent);
+  if (message.tag.site == session.site) return;
   session.site = message.tag.site;
   update_rtt(session);
   outlet_.report({.kind = Kind::kArrived,
                   .site = session.site,
                   .conn = session.conn,
                   .server = session.server,
-                  .at = now});
+                  .at = now,
+                  .written = sent_before});
 }
 
 void Servers::report_packet(Kind kind, const Handed& handed, Time now) {

@@ -38,10 +38,11 @@ class Servers {
     ServerId server = kNoServer;
     uint32_t later_packets = 0;
     uint16_t stream_errors = 0;
-    uint8_t site = kNoSite;      // Where its last packet came in.
+    uint8_t site = kNoSite;      // Where the packet that was sent last came in.
     uint32_t next_datagram = 0;  // See Doubles.
     uint32_t path_us = 0;        // From its client, through `site`.
     Time last_packet;
+    Time last_sent;  // Of the packets that have come.
     Duration worst_delay{};
     Talker talker;
   };

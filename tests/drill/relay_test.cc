@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <thread>
 
 #include "io/clock.h"
 #include "io/poller.h"
@@ -69,7 +70,10 @@ class Rig {
  public:
   explicit Rig(const std::string& keys)
       : network(topology(keys)),
-        relay(network, {{wan_, node_.local(), 0}}, {.on_loss = [this](Bytes, SiteId) { ++lost; }}) {
+        relay(network, {{wan_, node_.local(), 0}}, {.on_loss = [this](Bytes, SiteId) {
+                ++lost;
+                std::this_thread::sleep_for(stall.load());
+              }}) {
     poller_.watch(node_.fd(), 0);
   }
 
@@ -89,6 +93,7 @@ class Rig {
     }
     throw std::runtime_error("nothing came");
   }
+  void flush() { node_.flush(); }
   void answer_for(NodeId host) { network.answer_at(wan_, host); }
 
   // The marks that arrive up to and with `last`.
@@ -111,6 +116,7 @@ class Rig {
 
  public:
   std::atomic<int> lost = 0;
+  std::atomic<Duration> stall{};  // Of the relay, at each loss.
   Network network;
   Relay relay;
 };
@@ -152,6 +158,18 @@ TEST(Relay, DelaysEachLinkByHalfItsRoundTrip) {
   rig.send(2, Channel::kTunnel, 2);
   EXPECT_THAT(rig.receive_until(1), ElementsAre(2, 1));
   EXPECT_GE(clock_now() - sent, 300ms);
+}
+
+TEST(Relay, CountsTheWaitInItsSocketsWhileItStalls) {
+  Rig rig("");
+  rig.network.begin({.action = Action::kLinkDegrade, .site = 1, .peer = 0, .loss = 1});
+  rig.stall = 400ms;
+  rig.send(1, Channel::kTunnel, 1);
+  rig.flush();
+  while (rig.lost == 0) std::this_thread::yield();
+  rig.send(2, Channel::kTunnel, 2);
+  ASSERT_THAT(rig.receive_until(2), ElementsAre(2));
+  EXPECT_GE(rig.relay.figures().lateness(1), 200ms);
 }
 
 TEST(Relay, LagsAndCountsOnlyTableMessages) {

@@ -113,6 +113,20 @@ TEST(Report, ExcusedStandsForItsSum) {
   EXPECT_EQ(report_of("excused = { max = 0 }", outcome)["expectations"][0]["value"], 5);
 }
 
+TEST(Report, OneStallOfTheRelayVoidsARunWithAMiss) {
+  const auto verdict = [](Duration stall, uint64_t violations, std::vector<Gap> standstills = {}) {
+    Measurements measurements;
+    measurements.relay.note_late(1ms, 1'000'000);
+    measurements.relay.note_late(stall);
+    measurements.standstills = std::move(standstills);
+    return report_of("", {blank_figures(), violations}, measurements)["verdict"];
+  };
+  EXPECT_EQ(verdict(480ms, 1), "void");
+  EXPECT_EQ(verdict(100ms, 1), "broken");
+  EXPECT_EQ(verdict(480ms, 1, {{1s, 1450ms}}), "broken");
+  EXPECT_EQ(verdict(480ms, 0), "held");
+}
+
 TEST(Report, ALabThatFellBehindVoidsIt) {
   EXPECT_EQ(report_of("", {blank_figures(), 0, "too slow"})["verdict"], "void");
   Measurements overflowed;

@@ -184,6 +184,24 @@ TEST(Checker, PerfectFabricSurvivesSiteLossWithNoExcuse) {
   }
 }
 
+// The packet that comes by the second way is late, and no move's first.
+TEST(Checker, AnOvertakenPacketHidesNoMove) {
+  Scenario scenario =
+      with(over_udp(small_scenario()),
+           {.action = Action::kRouteShift, .at_ms = 2000, .site = 0, .peer = 1, .for_ms = 500, .share = 1});
+  scenario.traffic[0].packets_per_s = Distribution::constant(1);
+  StandIn fabric(scenario);
+  std::set<ConnId> shifted;
+  fabric.spoil = [&](Passage& passage) {
+    const Tag& tag = passage.message.tag;
+    if (tag.site == 0) shifted.insert(tag.conn);
+    if (tag.site == 1 && shifted.contains(tag.conn)) passage.delay += 1500ms;
+  };
+  const Figures figures = fabric.run();
+  EXPECT_GT(figures[Count::kMoved], 10);
+  EXPECT_LE(figures.fabric_delay.max(), 1ms);
+}
+
 // The probe repeats a later write that was not lost, and the lost one then waits for a second timeout.
 TEST(Checker, OnLongLinksTheLossProbeMakesYoungConnectionsLateInAPerfectFabric) {
   Scenario scenario = site_loss(200);
