@@ -40,6 +40,14 @@ bool OwnRoute::may_fail_its_players() {
          now - unserved_since_.value_or(now) >= kBeat;
 }
 
+// The other sites are then busy with that site's players, and a hitch must not send them this one's too.
+bool OwnRoute::follows_a_loss(Time out_of_touch_since) const {
+  return is_crowded_ && node_.settings.any_site([&](SiteId site) {
+    const Duration earlier = node_.peers.site_trouble(site) - (node_.clocks.awake() - out_of_touch_since);
+    return !node_.peers.site_alive(site) && earlier > kLongestTrip + kBeat && earlier < kAnswerDue;
+  });
+}
+
 void OwnRoute::review_touch() {
   const Time now = node_.clocks.awake();
   if (node_.peers.silence_of_all() < kShortestSuspectStall) {
@@ -56,7 +64,8 @@ void OwnRoute::review_touch() {
     return;
   }
   out_of_touch_since_ = out_of_touch_since_.value_or(now);
-  is_cut_off_ |= now >= std::min(excused_until_, *out_of_touch_since_ + kStallIsSuspectFor);
+  const Time excused_until = follows_a_loss(*out_of_touch_since_) ? Time::max() : excused_until_;
+  is_cut_off_ |= now >= std::min(excused_until, *out_of_touch_since_ + kStallIsSuspectFor);
   // By the clock, and with no step: the first of a site's forwarders to return gets all of its players.
   const Duration wait = wait_after_cut(now - *out_of_touch_since_);
   if (returns_at_ && last_resort()) returns_at_ = std::max(*returns_at_, now + wait);

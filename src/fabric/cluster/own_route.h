@@ -18,6 +18,7 @@ class OwnRoute {
   void review();
   // Its flow-table messages are late, although the other sites are alive.
   void note_held_up() { held_up_until_ = node_.clocks.awake() + kRouterTakes; }
+  void note_players(size_t players) { is_crowded_ = players > node_.settings.crowd; }
   // Whether more of its players would lose by being sent away than by bad links.
   void keep_players(bool keeps) { keeps_its_players_ = keeps; }
 
@@ -44,6 +45,7 @@ class OwnRoute {
  private:
   void excuse();
   bool may_fail_its_players();
+  bool follows_a_loss(Time out_of_touch_since) const;
   void review_touch();
   void review_hearing();
 
@@ -57,6 +59,7 @@ class OwnRoute {
   std::optional<Time> unheard_since_;
   std::optional<Time> returns_at_;  // None until it has first been in touch.
   Time held_up_until_{};
+  bool is_crowded_ = false;
   bool is_heard_ = false;
   bool is_cut_off_ = false;
   bool keeps_its_players_ = false;

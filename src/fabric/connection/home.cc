@@ -8,6 +8,9 @@ namespace {
 
 constexpr size_t kMostReserved = 16384;
 constexpr size_t kMostEarly = 4096;
+constexpr Duration kLongestShortCut = kAnswerDue;
+// A cut is noticed late, and a route follows its round's ballot.
+constexpr Duration kRoundsMissedBeforeCut = kFailureKnownWithin + kDeadline;
 
 }  // namespace
 
@@ -331,9 +334,13 @@ bool Home::list(const msg::Copy& copy, msg::Page& whole) {
   if (seats_.epoch(copy.shard) != copy.epoch) return false;
   if ((copy.id & kOfALedger) != 0) return vote_log_.lend(copy.shard, whole.entries);
   if (!transfers_.caught_up(copy.shard) && !transfers_.sole_witness().keeps_votes(copy.shard)) return false;
-  votes_.table().scan(copy.shard, [&](const auto& flow, const Vote& vote) {
-    whole.entries.push_back(votes_.listed(copy.shard, flow.unpack(), vote));
-  });
+  const std::optional<Ballot> since = recent_since(copy.id);
+  votes_.table().select(
+      copy.shard, [&](const Vote& vote) { return vote.ballot() >= since; },
+      [&](const auto& flow, const Vote& vote) {
+        whole.entries.push_back(votes_.listed(copy.shard, flow.unpack(), vote));
+      });
+  if (since) return true;
   votes_.list_tombstones(
       copy.shard, [](NodeId) { return true; }, [&](const msg::Listed& one) { whole.entries.push_back(one); });
   return true;
@@ -378,10 +385,15 @@ void Home::notice_absence() {
   const bool cut_off = node_.peers.isolated();  // Nothing opens in an even split.
   const bool rejoined = std::exchange(cut_off_, cut_off) && !cut_off;
   const bool has_room_again = overflowed_ && !votes_.nearly_full();
-  if (has_missed_letters(gap) || rejoined || has_room_again) {
+  if (has_missed_letters(gap) || has_room_again) {
     overflowed_ = overflowed_ && !has_room_again;
     transfers_.refresh_all();
+  } else if (rejoined) {
+    // The few releases that a short cut has lost are left to the audits.
+    const bool was_short = node_.clocks.ballot() < joined_at_ + kLongestShortCut;
+    transfers_.refresh_all(was_short ? std::optional(joined_at_ - kRoundsMissedBeforeCut) : std::nullopt);
   }
+  if (!cut_off) joined_at_ = node_.clocks.ballot();
 
   if (!node_.peers.membership()->panels->are_partial || !node_.peers.out_of_touch())
     in_touch_at_ = node_.clocks.awake();

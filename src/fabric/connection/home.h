@@ -112,6 +112,7 @@ class Home {
   uint64_t changes_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
+  Ballot joined_at_{};          // When it was last not cut off.
   Time trusted_pause_ended_{};  // No refresh has followed that pause. On the awake clock, like the next.
   Time in_touch_at_ = node_.clocks.awake();
   // After a long pause, or a time alone, its seats may have moved. So may its site's votes, after a time out

@@ -25,6 +25,14 @@ size_t sites_lost_with(const Node& node, const Peer& host) {
   });
 }
 
+bool is_storm(const Node& node) { return node.load.open_lookups() >= node.settings.storm_clients; }
+
+// With very many cases and no quorum, their letters to the silent sites would be lost, or all come at once.
+SiteSet sites_spared(const Node& node) {
+  if (node.peers.has_quorum() || !is_storm(node)) return {};
+  return SiteSet::first(node.settings.sites).where([&](SiteId site) { return !node.peers.site_alive(site); });
+}
+
 bool silent_together(const Node& node) {
   Duration shortest = Duration::max();
   Duration longest{};
@@ -95,7 +103,12 @@ msg::Query Lookup::query(const Node& node, msg::Asker asker) const {
 }
 
 bool Lookup::observe(Node& node, Seats& seats) {
-  const bool has_quorum = node.peers.has_quorum() && node.peers.voters_in_sight(panel_) >= panel_.majority();
+  // The far sites are heard last, and a host that is back has its packets with no question.
+  const bool awaits_its_site = lacks_quorum_ && is_storm(node) && has_route() &&
+                               node.peers.since_quorum() < kLongestTrip + kBeat &&
+                               candidates(node) != Candidates::kDead;
+  const bool has_quorum =
+      node.peers.has_quorum() && node.peers.voters_in_sight(panel_) >= panel_.majority() && !awaits_its_site;
   bool came_back = std::exchange(lacks_quorum_, !has_quorum) && !lacks_quorum_;
   if (came_back) {
     waiting_since_ = node.now();
@@ -119,7 +132,10 @@ void Lookup::read_again(Node& node, Seats& seats) {
 void Lookup::read_homes(Node& node, Seats& seats, bool overdue) {
   invariant(is_wide(), "only a wide lookup has an epoch to read at");
   read_at_ = node.now();
-  seats.send(key.shard, read(node), answered_ | ~panel_.voters, overdue);
+  // Those that are repeated have a pace, and are the first to show that a silent site is back.
+  const SiteSet spared = overdue ? SiteSet{} : sites_spared(node);
+  lacks_quorum_ |= !spared.empty();
+  seats.send(key.shard, read(node), answered_ | ~panel_.voters | spared, overdue);
 }
 
 bool take_turn_to_ask(const Node& node, Peer& host) {
@@ -391,7 +407,9 @@ Facts Lookup::facts(const Node& node) const {
 }
 
 Duration Lookup::rest(const Node& node) const {
-  Duration rest = quorum_answered(node) ? kLongestRest : patience_;
+  const bool lacks_only_news =
+      is_storm(node) && has_route() && !node.peers.has_quorum() && homes_in_sight_answered(node);
+  Duration rest = quorum_answered(node) || lacks_only_news ? kLongestRest : patience_;
   if (awaits_epoch_check(node)) rest = std::min(rest, epoch_check_.rest(node.now()));
   if (awaits_hosts(node)) rest = std::min(rest, kBetweenPings);
   if (const Time overdue_at = homes_overdue_at(node); !quorum_answered(node) && overdue_at > node.now())

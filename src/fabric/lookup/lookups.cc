@@ -19,6 +19,13 @@ NodeId stand_in_for(const Node& node, const Seats& seats, const Case& open_case,
   return NodeId::kNone;
 }
 
+// Of the host, or of the way to most sites.
+bool may_be_hitch(const Peers& peers, NodeId id) {
+  const Peer* host = peers.find(id);
+  if (host == nullptr || peers.has_quorum()) return peers.may_be_hitch(id);
+  return peers.since_quorum_lost() < kHitchAwaitedFor && peers.trouble(*host) < kHitchAwaitedFor;
+}
+
 }  // namespace
 
 Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& votes)
@@ -104,13 +111,13 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
   }
   const bool is_tcp = packet.kind == PacketKind::kTcp;
   const bool is_opening = is_tcp && openings_.has(key);
-  if (is_tcp && !is_opening && node_.peers.has_quorum() && !node_.peers.alive(route.host) &&
+  if (is_tcp && !is_opening && resets_.may_expect_quorum() && !node_.peers.alive(route.host) &&
       !passing_.has_case(key) && passing_.hold(key, packet, received, route.host)) {
     if (node_.peers.health(route.host) == Health::kDead) return;
     node_.counters.add(Counter::kTunnelled);
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
   }
-  if (packet.kind == PacketKind::kUdp && node_.peers.may_be_hitch(route.host) &&
+  if (packet.kind == PacketKind::kUdp && may_be_hitch(node_.peers, route.host) &&
       cases_.find(key.flow) == nullptr) {
     node_.counters.add(Counter::kTunnelled);
     return node_.tunnel(route, packet.bytes, name);
@@ -330,9 +337,11 @@ void Lookups::release(const PassedPackets::Passed& passed) {
   if (!node_.peers.alive(passed.host)) return look_up(passed);
   const Packet packet = parse_packet(passed.packet, Direction::kToServer);
   if (packet.end_seq() == packet.seq) return;
+  const bool is_old = node_.now() - passed.received >= kDeadline;
+  // It would take several messages, and its client has sent it again by now.
+  if (is_old && node_.load.lately_behind()) return node_.counters.add(Counter::kDropTooOld);
   const CachedRoute* cached = cache_.find(node_.hasher.key(packet.flow));
-  if (cached == nullptr || cached->host != passed.host || node_.now() - passed.received >= kDeadline)
-    return pass_again(passed);
+  if (cached == nullptr || cached->host != passed.host || is_old) return pass_again(passed);
   node_.tunnel(cached->route(), passed.packet, {});
   node_.counters.add(Counter::kTunnelled);
 }

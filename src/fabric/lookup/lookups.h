@@ -69,8 +69,8 @@ class Lookups {
   const Votes& votes_;
   LookupLimits limits_{node_};
   Cases cases_;
-  PassedPackets passed_{node_.clocks, node_.peers, node_.counters};
   PendingResets resets_{node_, seats_, limits_, [this](const auto& client) { look_up_client(client); }};
+  PassedPackets passed_{node_.clocks, resets_, node_.counters};
   Passing passing_;
   SilenceDates dates_{node_.clocks, node_.peers, node_.transport, node_.services};
   Decider decider_{node_, seats_, openings_, cases_, passing_, limits_, dates_};

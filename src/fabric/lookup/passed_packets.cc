@@ -1,7 +1,5 @@
 #include "fabric/lookup/passed_packets.h"
 
-#include "fabric/lookup/pending_resets.h"
-
 namespace ff {
 namespace {
 
@@ -22,7 +20,7 @@ const PassedPackets::Passed* PassedPackets::hold(uint64_t id, NodeId host) {
   if (kept == nullptr || kept->state != State::kAsked) return nullptr;
   kept->state = State::kHeld;
   kept->host = host;
-  if (is_worth_waiting_for(peers_, host)) {
+  if (resets_.is_worth_waiting_for(host)) {
     awaited_.insert(host);
   } else {
     review_at_ = std::min(review_at_, clocks_.now() + kBeat);  // By then one of the two has heard the news.
@@ -48,7 +46,7 @@ Time PassedPackets::take_overdue(Duration patience, Take overdue) {
 
 Time PassedPackets::take_released(Take released) {
   const bool has_news =
-      absl::erase_if(awaited_, [&](NodeId host) { return !is_worth_waiting_for(peers_, host); }) > 0;
+      absl::erase_if(awaited_, [&](NodeId host) { return !resets_.is_worth_waiting_for(host); }) > 0;
   if (has_news || clocks_.now() >= review_at_) {
     reviewed_up_to_ = 0;
     review_at_ = Time::max();
@@ -57,7 +55,7 @@ Time PassedPackets::take_released(Take released) {
   for (size_t done = 0; Passed* passed = passed_.find(reviewed_up_to_); ++reviewed_up_to_) {
     if (++done > kPassedPerTick) return clocks_.now();
     if (passed->state != State::kHeld) continue;
-    if (is_worth_waiting_for(peers_, passed->host)) {
+    if (resets_.is_worth_waiting_for(passed->host)) {
       awaited_.insert(passed->host);
       continue;
     }

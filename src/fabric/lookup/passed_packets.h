@@ -6,7 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "fabric/base/counters.h"
-#include "fabric/peers/peers.h"
+#include "fabric/lookup/pending_resets.h"
 #include "packet/parse.h"
 #include "table/pacing.h"
 #include "table/packet_queue.h"
@@ -29,8 +29,8 @@ class PassedPackets {
   using Passed = PacketQueue<About>::Entry;
   using Take = absl::FunctionRef<void(const Passed&)>;
 
-  PassedPackets(const Clocks& clocks, const Peers& peers, Counters& counters)
-      : clocks_(clocks), peers_(peers), counters_(counters) {}
+  PassedPackets(const Clocks& clocks, const PendingResets& resets, Counters& counters)
+      : clocks_(clocks), resets_(resets), counters_(counters) {}
 
   // Returns the id for answers to quote, or 0 if there is no room. With a `host`, the packet is held.
   uint64_t keep(const Packet& packet, Time received, NodeId host = NodeId::kNone);
@@ -56,7 +56,7 @@ class PassedPackets {
   void drop_old();
 
   const Clocks& clocks_;
-  const Peers& peers_;
+  const PendingResets& resets_;
   Counters& counters_;
   PacketQueue<About> passed_{kMost, kMostBytes};
   absl::flat_hash_set<NodeId> awaited_;  // The hosts of the held packets.

@@ -14,9 +14,16 @@ constexpr uint8_t kMostTries = 8;
 
 }  // namespace
 
-bool is_worth_waiting_for(const Peers& peers, NodeId host) {
-  const Health health = peers.health(host);
-  return health == Health::kDead || (health == Health::kSuspect && peers.has_quorum());
+// Cases that begin after a hitch still probe in time. Too many could not, and would overload the forwarder
+// just as the way comes back.
+bool PendingResets::may_expect_quorum() const {
+  const Duration wait = clients_.size() > node_.settings.crowd ? kOutageAllowed : kHitchAwaitedFor;
+  return node_.peers.has_quorum() || node_.peers.since_quorum_lost() < wait;
+}
+
+bool PendingResets::is_worth_waiting_for(NodeId host) const {
+  const Health health = node_.peers.health(host);
+  return health == Health::kDead || (health == Health::kSuspect && may_expect_quorum());
 }
 
 // Only a stay at its ingress can end such a host's client, and that takes a case.
@@ -41,14 +48,13 @@ uint64_t PendingResets::append(const Key& key, const Client& client) {
   Host& host = hosts_[client.host];
   host.clients.push_back(id);
   host.health = std::max(host.health, Health::kSuspect);
-  if (client.state == State::kAsked) asked_.emplace_back(id, node_.clocks.awake());
   return id;
 }
 
 NodeId PendingResets::see_again(const Key& key, uint32_t ack, Time seen_at, bool has_bytes) {
   const uint64_t id = id_of(key, ack);
   Client* client = find(id);
-  if (client == nullptr || !is_worth_waiting_for(node_.peers, client->host) || lacks_verdict(client->host))
+  if (client == nullptr || !is_worth_waiting_for(client->host) || lacks_verdict(client->host))
     return NodeId::kNone;
   client->seen_at = std::max(client->seen_at, seen_at);
   switch (client->state) {
@@ -56,8 +62,7 @@ NodeId PendingResets::see_again(const Key& key, uint32_t ack, Time seen_at, bool
       // A packet with no bytes may answer the probe of that home, whose own sight of the client is too old.
       if (has_bytes && node_.now() - client->added_at < kDeadline) break;
       client->state = State::kAsked;
-      asked_.emplace_back(id, node_.clocks.awake());
-      ask(id, *client, key.shard);
+      ask_or_wait(id, *client, key.shard);
       break;
     case State::kAsked:
       break;
@@ -79,7 +84,7 @@ bool PendingResets::add(const Key& key, const Sighting& sighting) {
   if (!node_.settings.takes(Shortcut::kPendingResets)) return false;
   if (clients_.size() >= kMostClients || lacks_verdict(sighting.host)) return false;
   const uint64_t id = append(key, {sighting, node_.now(), {}, NodeId::kNone, State::kAsked});
-  ask(id, clients_.back(), key.shard);
+  ask_or_wait(id, clients_.back(), key.shard);
   return true;
 }
 
@@ -102,6 +107,23 @@ void PendingResets::on_closed(const msg::Closed& closed) {
   if (client != nullptr && client->state == State::kProved && client->tries > 0 && client->isns.known &&
       closed.seq == client->isns.client)
     client->tries = kMostTries;
+}
+
+// After a hitch the far sites are heard last, and their hosts' clients need no question.
+bool PendingResets::may_ask_about(NodeId id) const {
+  const Peer* host = node_.peers.find(id);
+  if (host == nullptr || node_.peers.health(*host) == Health::kDead) return true;
+  return node_.peers.has_quorum() && (node_.peers.since_quorum() >= kLongestTrip + kBeat ||
+                                      node_.peers.trouble(*host) >= kTroubleAtVerdict);
+}
+
+void PendingResets::ask_or_wait(uint64_t id, Client& client, ShardId shard) {
+  if (!may_ask_about(client.host)) {
+    hosts_.at(client.host).has_unasked = true;
+    return;
+  }
+  asked_.emplace_back(id, node_.clocks.awake());
+  ask(id, client, shard);
 }
 
 // The local home lies on the way to the voters, whether or not it is one.
@@ -163,8 +185,7 @@ bool PendingResets::settle(uint64_t id, Client& client) {
 
 void PendingResets::follow_hosts() {
   for (auto& [id, host] : hosts_) {
-    const Health health =
-        is_worth_waiting_for(node_.peers, id) ? node_.peers.proven_health(id) : Health::kAlive;
+    const Health health = is_worth_waiting_for(id) ? node_.peers.proven_health(id) : Health::kAlive;
     if (Peer* silent = health == Health::kSuspect ? node_.peers.find(id) : nullptr;
         silent != nullptr && take_turn_to_ask(node_, *silent))
       node_.transport.send(*silent, msg::Query{0, find(host.clients.back())->flow, msg::Asker::kHome});
@@ -174,12 +195,31 @@ void PendingResets::follow_hosts() {
     if (health != Health::kAlive) continue;
     host.clients.each([this](uint64_t one) {
       Client& client = *find(one);
-      const bool is_owed =
-          client.state == State::kAsked || client.state == State::kProved || client.state == State::kVoid;
+      const bool is_owed = (client.state == State::kAsked && client.tries > 0) ||
+                           client.state == State::kProved || client.state == State::kVoid;
       client.state = is_owed ? State::kVoid : State::kDone;
       client.tries = 0;
     });
   }
+}
+
+void PendingResets::find_unasked() {
+  for (auto& [id, host] : hosts_) {
+    if (host.health == Health::kAlive) host.has_unasked = false;
+    if (!host.has_unasked || !may_ask_about(id)) continue;
+    host.has_unasked = false;
+    host.clients.each([this](uint64_t one) { unasked_.push_back(one); });
+  }
+}
+
+Time PendingResets::ask_unasked() {
+  for (; !unasked_.empty(); unasked_.pop_front()) {
+    Client* client = find(unasked_.front());
+    if (client == nullptr || client->state != State::kAsked || client->tries > 0) continue;
+    if (!pace_.take(node_.now())) return pace_.opens_at() + 1ms;
+    ask_or_wait(unasked_.front(), *client, node_.hasher.key(client->flow).shard);
+  }
+  return Time::max();
 }
 
 Time PendingResets::settle_due() {
@@ -280,7 +320,8 @@ Time PendingResets::tick() {
   Time due = Time::max();
   if (!clients_.empty()) {
     follow_hosts();
-    due = settle_due();
+    find_unasked();
+    due = std::min(settle_due(), ask_unasked());
     if (now >= review_at_ && !node_.load.inbox_behind()) review();
     if (!asked_.empty() || !probed_.empty()) due = std::min(due, std::max(review_at_, now + 1ms));
     drop_old();
@@ -299,7 +340,11 @@ void PendingResets::serialize(Archive& archive) {
     Client client = archive.loading() ? Client{} : *find(first_id + index);
     archive(client);
     if (client.state != State::kAsked) client.tries = 0;
-    if (archive.loading()) append(node_.hasher.key(client.flow), client);
+    if (!archive.loading()) continue;
+    const uint64_t id = append(node_.hasher.key(client.flow), client);
+    if (client.state != State::kAsked) continue;
+    if (client.tries > 0) asked_.emplace_back(id, node_.clocks.awake());
+    if (client.tries == 0) unasked_.push_back(id);
   }
 }
 

@@ -18,9 +18,6 @@
 
 namespace ff {
 
-// With no quorum in sight there may be no verdict.
-bool is_worth_waiting_for(const Peers& peers, NodeId host);
-
 class PendingResets {
  public:
   struct Sighting {
@@ -35,6 +32,11 @@ class PendingResets {
   PendingResets(Node& node, const Seats& seats, LookupLimits& limits,
                 std::function<void(const Sighting&)> look_up)
       : node_(node), seats_(seats), limits_(limits), look_up_(std::move(look_up)) {}
+
+  // With no quorum in sight there may be no verdict, and each client then needs a case. But most such
+  // silences are short, and no case can end a connection in its first second.
+  bool may_expect_quorum() const;
+  bool is_worth_waiting_for(NodeId host) const;
 
   // Returns the client's silent host if it is being looked after, and otherwise kNone.
   NodeId see_again(const Key& key, uint32_t ack, Time seen_at, bool has_bytes);
@@ -58,7 +60,7 @@ class PendingResets {
  private:
   enum class State : uint8_t {
     kKept,
-    kAsked,
+    kAsked,  // With no tries, its question waits for a quorum.
     kProved,
     kVoid,  // Its host has been back, or the quorum gone. The homes may still leave its probes to us.
     kReset,
@@ -80,6 +82,7 @@ class PendingResets {
     LongQueue<uint64_t> clients;
     Time spared_until = Time::max();   // The first of those that a grace still spares.
     Health health = Health::kSuspect;  // As last acted on. It counts as alive if it is not worth waiting for.
+    bool has_unasked = false;
   };
   struct Progress {  // Of one home, on the awake clock.
     Time answered_at{};
@@ -93,6 +96,8 @@ class PendingResets {
   }
   uint64_t id_of(const Key& key, std::optional<uint32_t> ack);
   uint64_t append(const Key& key, const Client& client);
+  bool may_ask_about(NodeId id) const;
+  void ask_or_wait(uint64_t id, Client& client, ShardId shard);
   void ask(uint64_t id, Client& client, ShardId shard);
   // False if it has to be tried again.
   bool settle(uint64_t id, Client& client);
@@ -101,6 +106,8 @@ class PendingResets {
   bool keeps_tuples_closed(NodeId host) const;
 
   void follow_hosts();
+  void find_unasked();
+  Time ask_unasked();
   Time settle_due();
   // These return whether the client is to stay on their list.
   bool follow_question(uint64_t id, Duration patience);
@@ -118,7 +125,8 @@ class PendingResets {
   absl::flat_hash_map<NodeId, Progress> homes_;
   std::vector<std::pair<uint64_t, Time>> asked_;  // With the first question's time, on the awake clock.
   std::vector<uint64_t> probed_;
-  LongQueue<uint64_t> due_;  // Their hosts are dead.
+  LongQueue<uint64_t> due_;      // Their hosts are dead.
+  LongQueue<uint64_t> unasked_;  // Their questions may have waited for a quorum, which is back.
   Time review_at_{};
   uint64_t failures_seen_ = 0;
   TokenBucket lookups_{100, 500};     // For questions that are overdue, whatever the reason.

@@ -79,10 +79,14 @@ void Transfers::on_membership() {
   for (const ShardId shard : unseated_) sole_witness_.note_empty_seat(shard);
 }
 
-void Transfers::refresh_all() {
+void Transfers::refresh_all(std::optional<Ballot> since) {
   for (uint32_t index = 0; index < node_.settings.shards; ++index) {
     const auto shard = static_cast<ShardId>(index);
-    if (caught_up(shard)) begin(shard);
+    if (!caught_up(shard)) continue;
+    // No value is less than any, so a whole copy that is under way stays whole.
+    const std::optional<Ballot> missed =
+        in_progress(shard) ? std::min(since, recent_since(transfers_[shard]->id)) : since;
+    begin(shard, sole_witness_.must_grow_whole(shard) ? std::nullopt : missed);
   }
 }
 
@@ -92,11 +96,50 @@ void Transfers::resume(ShardId shard) {
   begin(shard);  // It has missed routes, as in a pause.
 }
 
-void Transfers::begin(ShardId shard) {
+void Transfers::begin(ShardId shard, std::optional<Ballot> since) {
+  invariant(!since || caught_up(shard), "no home catches up by a part of the votes");
   end(shard);
-  transfers_[shard] = std::make_unique<Transfer>(Transfer{.id = ++last_id_, .sole_id = ++last_id_});
+  const uint64_t id = since ? id_of_recent_copy(*since, static_cast<uint16_t>(++last_id_)) : ++last_id_;
+  transfers_[shard] = std::make_unique<Transfer>(Transfer{.id = id, .sole_id = ++last_id_});
   ++under_way_;
-  votes_.table().scan(shard, [](const auto&, Vote& vote) { vote.copies = 0; });
+}
+
+size_t Transfers::entries_of(ShardId shard) const {
+  return votes_.table().size(shard) + votes_.tombstones(shard).size();
+}
+
+// One whose sources do not answer must not hold up the others for good.
+size_t Transfers::entries_awaited() const {
+  size_t entries = 0;
+  for (const std::unique_ptr<Transfer>& transfer : transfers_) {
+    if (transfer && transfer->asked_at > node_.now() - kAnswerDue) entries += transfer->entries;
+  }
+  return entries;
+}
+
+// The other homes may be too few for a round, or be about to change.
+bool Transfers::is_urgent(ShardId shard) const {
+  if (caught_up(shard)) return false;
+  if (node_.now() < seats_move_until_) return true;
+  const auto votes_meanwhile = [&](SiteId site) {
+    const Seat seat = seats_.config(shard).seats[site];
+    return site != node_.self.site &&
+           (node_.peers.has_view() ? has_caught_up(node_.peers, site, seat) : seats_.alive(shard, site));
+  };
+  return seats_.panel(shard).voters.count(votes_meanwhile) < seats_.panel(shard).majority();
+}
+
+bool Transfers::take_turn(ShardId shard, Transfer& transfer) {
+  if (!is_urgent(shard)) {
+    const size_t entries =
+        copies_needed(shard) * (caught_up(shard) ? entries_of(shard) : pace_.usual_shard());
+    if (!pace_.take_turn(entries)) return false;
+    transfer.entries = entries;
+  }
+  transfer.asked_at = node_.now();
+  if (!copies_only_recent(shard))
+    votes_.table().scan(shard, [](const auto&, Vote& vote) { vote.copies = 0; });
+  return true;
 }
 
 void Transfers::end(ShardId shard) {
@@ -119,7 +162,7 @@ void Transfers::on_page(Peer& from, const msg::Page& page) {
   } else if (page.id != transfer.id) {
     return;
   } else if (from.info.id == seats_.holder(page.shard, site)) {
-    count_copies(page, transfer.homes[site]);
+    if (!copies_only_recent(page.shard)) count_copies(page, transfer.homes[site]);
     transfer.homes[site].receive(page);
     transfer.adopters.add(site);
     transfer.behind.remove(site);
@@ -221,10 +264,12 @@ Time Transfers::tick() {
   const bool news = std::exchange(changes_seen_, node_.peers.changes()) != node_.peers.changes();
   if (news) absences_.end_interrupted();
   if (absences_timer_.due(node_.now())) absences_.watch(awaited_hosts());
+  pace_.set_awaited(entries_awaited());
   for (uint32_t index = 0; index < transfers_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     Transfer* transfer = transfers_[shard].get();
     if (transfer == nullptr || (!news && node_.now() < transfer->due)) continue;
+    if (!transfer->asked_at && !take_turn(shard, *transfer)) continue;
     pursue(shard, *transfer, others);
     finish_if_done(shard, *transfer);
   }
@@ -333,7 +378,8 @@ void Transfers::ask(ShardId shard, uint64_t id, NodeId from, Source& source, Fie
     const auto last_page = last_page_at_.find(from);
     const Time since =
         std::max(*source.asked_at, last_page != last_page_at_.end() ? last_page->second : Time{});
-    if (node_.now() - since < round_trip + kSlack) return;
+    // Its pages may also be in our own inbox.
+    if (node_.now() - since < round_trip + (node_.load.inbox_behind() ? kAnswerDue : kSlack)) return;
     source.slow = true;
   }
   source.asked_at = node_.now();
@@ -525,8 +571,10 @@ void Transfers::finish_if_done(ShardId shard, Transfer& transfer) {
   if (!how) return;
   if (!caught_up(shard) && copied >= copies_needed(shard) && awaits_more_copies(shard, transfer, copied))
     return;
-  dispute_missing_votes(shard, copied);
   counters_.add(*how);
+  if (copies_only_recent(shard)) return sole_witness_.must_grow_whole(shard) ? begin(shard) : end(shard);
+  dispute_missing_votes(shard, copied);
+  pace_.note_copied(entries_of(shard));
   if (!caught_up(shard)) rebuilt_.push_back(shard);
   if (!caught_up(shard)) vote_log_.on_caught_up(shard);
   set_standing(shard, /*complete=*/true);

@@ -11,6 +11,7 @@
 #include <memory>
 #include <ranges>
 
+#include "fabric/recovery/copy_pace.h"
 #include "fabric/recovery/long_absences.h"
 #include "fabric/recovery/sole_witness.h"
 #include "fabric/tables/pages.h"
@@ -22,6 +23,15 @@ namespace ff {
 
 constexpr uint64_t kOfALedger = uint64_t{1} << 62;  // In a copy's id.
 
+// A copy with such an id needs only the votes of that ballot and later, though a source may send more.
+inline uint64_t id_of_recent_copy(Ballot since, uint16_t tag) {
+  return dated_id(Time{1ms * static_cast<int64_t>(since)}, tag);
+}
+inline std::optional<Ballot> recent_since(uint64_t id) {
+  if (id >> 63 == 0) return std::nullopt;
+  return Ballot{static_cast<uint64_t>(date_of(id).time_since_epoch() / 1ms)};
+}
+
 class Transfers {
  public:
   Transfers(const Knowledge& node, Transport& transport, Counters& counters, Seats& seats, Votes& votes,
@@ -29,7 +39,8 @@ class Transfers {
 
   void on_seats_changed(ShardId shard, Seat own_seat_before);
   void on_membership();
-  void refresh_all();
+  // With `since`, it has missed only the rounds of that ballot and later.
+  void refresh_all(std::optional<Ballot> since = std::nullopt);
   // Rule 14. The votes have come back from the ledger.
   void resume(ShardId shard);
   // Until then a rebuild waits for every other seat to be filled, since each new holder would make it begin
@@ -60,7 +71,8 @@ class Transfers {
   bool awaits_homes(ShardId shard) const;
   // No rule rests on what it copies: it has caught up, and will not be whole by this transfer.
   bool only_refreshes(ShardId shard) const {
-    return caught_up(shard) && copies_needed(shard) + 1 < seats_.panel(shard).witnesses();
+    return caught_up(shard) &&
+           (copies_needed(shard) + 1 < seats_.panel(shard).witnesses() || copies_only_recent(shard));
   }
   // It may not vote yet, but all that it lacks is the tuples of dead hosts, which no lookup needs.
   bool knows_the_living(ShardId shard) const;
@@ -103,8 +115,10 @@ class Transfers {
   };
   struct Transfer {
     uint64_t id = 0;
-    uint64_t sole_id = 0;  // Only a sole witness answers under this one.
-    Time due{};            // Until then it needs no look, unless an answer or a verdict comes.
+    uint64_t sole_id = 0;          // Only a sole witness answers under this one.
+    Time due{};                    // Until then it needs no look, unless an answer or a verdict comes.
+    std::optional<Time> asked_at;  // Until then it waits for its turn.
+    size_t entries = 0;            // That it is expected to bring, if it has had to take a turn.
     size_t lists_awaited = 0;
     Sources homes;
     Sources sole_witnesses;  // In our own site, the seat's former holder.
@@ -126,7 +140,14 @@ class Transfers {
 
   void on_own_seat_changed(ShardId shard, Seat before);
   void drop_unseated_votes();
-  void begin(ShardId shard);
+  void begin(ShardId shard, std::optional<Ballot> since = std::nullopt);
+  bool copies_only_recent(ShardId shard) const {
+    return in_progress(shard) && recent_since(transfers_[shard]->id);
+  }
+  size_t entries_of(ShardId shard) const;
+  size_t entries_awaited() const;
+  bool is_urgent(ShardId shard) const;
+  bool take_turn(ShardId shard, Transfer& transfer);
   void end(ShardId shard);
   void count_copies(const msg::Page& page, const Source& source);
   void on_list(Transfer& transfer, NodeId host, const msg::Page& page);
@@ -163,6 +184,7 @@ class Transfers {
   VoteLog& vote_log_;
   SoleWitness sole_witness_;
   LongAbsences absences_{node_};
+  CopyPace pace_{node_};
   bool has_voted_early_ = false;   // For some shard that is still behind, perhaps.
   std::vector<ShardId> unseated_;  // Their seats have moved, and their votes are still here.
   std::vector<ShardId> rebuilt_;

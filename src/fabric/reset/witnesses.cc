@@ -26,7 +26,8 @@ Vote* Witnesses::sole_vote(const Key& key) const {
   const Vote* second =
       home_.votes().table().find(key, [&](Vote& vote) { return std::exchange(sole, &vote) != nullptr; });
   if (second != nullptr || sole == nullptr || sole->route().hold == HoldId::kNone) return nullptr;
-  return !node_.peers.alive(sole->host) && node_.peers.has_quorum() && home_.is_witness(key) ? sole : nullptr;
+  const bool may_be_lost = !node_.peers.alive(sole->host) && lookups_.resets().may_expect_quorum();
+  return may_be_lost && home_.is_witness(key) ? sole : nullptr;
 }
 
 bool Witnesses::take(const msg::Moved& moved) {
@@ -205,7 +206,7 @@ void Witnesses::forget(const Key& key, Vote& vote) {
 }
 
 bool Witnesses::drop_old(NodeId id, Host& host, LongQueue<Copy>& copies, Duration kept_for) {
-  const bool gives_up = !is_worth_waiting_for(node_.peers, id);
+  const bool gives_up = !lookups_.resets().is_worth_waiting_for(id);
   for (; !copies.empty(); --copies_, copies.pop_front()) {
     const Copy& copy = copies.front();
     // One that came with no quorum in sight is of a case, which goes on without.
