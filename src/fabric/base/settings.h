@@ -27,9 +27,9 @@ struct Settings {
   bool nudge = true;               // Whether an agent undoes TCP's back-off after a gap.
   size_t small_fabric_nodes = 48;  // Up to here there are no lanes, and all nodes talk to each other.
   size_t crowd = 40'000;  // Clients of one forwarder: too many to give a case each, or to move on a guess.
-  size_t storm_clients = 10'000;   // A home with so many clients of silent hosts saves work where it can.
-  size_t siblings_for_grid = 16;   // A forwarder uses the grid while its mean flush has batches for so many.
-  bool tests_replies = false;      // Whether it probes its way out. Its file turns this on with a TUN device.
+  size_t storm_clients = 10'000;  // A home with so many clients of silent hosts saves work where it can.
+  size_t siblings_for_grid = 16;  // A forwarder uses the grid while its mean flush has batches for so many.
+  bool tests_replies = false;     // Whether it probes its way out. Its file turns this on with a TUN device.
   bool tests_last_resorts =
       false;                 // The exits outside `exit_sites`, whatever the last says. On with a TUN device.
   uint64_t random_seed = 0;  // Differs for every process.
