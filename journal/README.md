@@ -515,6 +515,8 @@ Entries from before 0.5.0 use these names:
 - [Healthy forwarders buried a starved one in a flood's rounds](bugs/flood-and-a-swamped-site.md) (0.5.1)
 - [Forwarders beside a UDP flood, or restarted in it, took players for strangers](bugs/networks-beside-a-flood.md) (0.5.1)
 - [Nudges kept a busy agent overloaded](bugs/nudges-fed-an-overload.md) (0.5.1)
+- [A short silence after a loss made the fabric collapse](bugs/collapse-after-a-loss.md) (0.6.1)
+- [A site that returned under load refused its players](bugs/return-under-load.md) (0.6.1)
 
 ### Restarts and recovery
 
@@ -805,3 +807,4 @@ Entries from before 0.5.0 use these names:
 - [The test of tunnels failed by chance](bugs/tunnel-test-route.md) (0.4.0)
 - [A test of the agent's repairs failed by chance](bugs/flushed-rules-by-chance.md) (0.5.1)
 - [The trial of limits refused its own ordinary players](bugs/trial-of-limits.md) (0.5.1)
+- [Three figures of a drill misled](bugs/three-wrong-figures.md) (0.6.1)
