@@ -1,14 +1,14 @@
 #include "wire/gmac.h"
 
+#include <openssl/evp.h>
+#include <openssl/modes.h>
 #include <sodium.h>
 
+#include <optional>
 #include <stdexcept>
 
 #ifdef FF_IPSEC_MB
 #include <intel-ipsec-mb.h>
-#else
-#include <openssl/evp.h>
-#include <openssl/modes.h>
 #endif
 
 namespace ff {
@@ -18,41 +18,10 @@ void require(bool ok) {
   if (!ok) throw std::runtime_error("cannot compute AES-GMAC");
 }
 
-}  // namespace
-
-#ifdef FF_IPSEC_MB
-
-struct Gmac::Schedule {
-  explicit Schedule(const ClusterKey& key) { IMB_AES256_GCM_PRE(library, key.data(), &expanded); }
-
-  // Only its table of functions is used, so all threads may share it.
-  static IMB_MGR* shared_library() {
-    static IMB_MGR* const shared = [] {
-      IMB_MGR* made = alloc_mb_mgr(0);
-      require(made != nullptr);
-      init_mb_mgr_auto(made, nullptr);
-      require(imb_get_errno(made) == 0);
-      return made;
-    }();
-    return shared;
-  }
-
-  gcm_key_data expanded{};
-  IMB_MGR* library = shared_library();
-};
-
-void Gmac::sign(const uint8_t* nonce, Bytes message, uint8_t* tag) {
-  gcm_context_data context;
-  IMB_AES256_GCM_ENC(schedule_->library, &schedule_->expanded, &context, nullptr, nullptr, 0, nonce,
-                     message.data(), message.size(), tag, kTagBytes);
-}
-
-#else
-
 // It calls the GCM mode directly. Through the EVP interface, looking up parameters by name for each datagram
 // costs more than the MAC itself.
-struct Gmac::Schedule {
-  explicit Schedule(const ClusterKey& key) {
+struct OpenSslGmac {
+  explicit OpenSslGmac(const ClusterKey& key) {
     require(cipher && EVP_EncryptInit_ex(cipher.get(), EVP_aes_256_ecb(), nullptr, key.data(), nullptr) == 1);
     mode.reset(CRYPTO_gcm128_new(cipher.get(), encrypt_block));
     require(mode != nullptr);
@@ -65,19 +34,62 @@ struct Gmac::Schedule {
       std::terminate();
   }
 
+  void sign(const uint8_t* nonce, Bytes message, uint8_t* tag) const {
+    CRYPTO_gcm128_setiv(mode.get(), nonce, kNonceBytes);
+    require(CRYPTO_gcm128_aad(mode.get(), message.data(), message.size()) == 0);
+    CRYPTO_gcm128_tag(mode.get(), tag, kTagBytes);
+  }
+
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher{EVP_CIPHER_CTX_new(),
                                                                     EVP_CIPHER_CTX_free};
   std::unique_ptr<GCM128_CONTEXT, void (*)(GCM128_CONTEXT*)> mode{nullptr, CRYPTO_gcm128_release};
 };
 
-void Gmac::sign(const uint8_t* nonce, Bytes message, uint8_t* tag) {
-  GCM128_CONTEXT* mode = schedule_->mode.get();
-  CRYPTO_gcm128_setiv(mode, nonce, kNonceBytes);
-  require(CRYPTO_gcm128_aad(mode, message.data(), message.size()) == 0);
-  CRYPTO_gcm128_tag(mode, tag, kTagBytes);
-}
+}  // namespace
+
+#ifdef FF_IPSEC_MB
+
+struct Gmac::Schedule {
+  explicit Schedule(const ClusterKey& key) {
+    if (library != nullptr) {
+      IMB_AES256_GCM_PRE(library, key.data(), &expanded);
+    } else {
+      other.emplace(key);
+    }
+  }
+
+  // Only its table of functions is used, so all threads may share it. Null on a CPU without AES-NI.
+  static IMB_MGR* shared_library() {
+    static IMB_MGR* const shared = [] {
+      IMB_MGR* made = alloc_mb_mgr(0);
+      require(made != nullptr);
+      init_mb_mgr_auto(made, nullptr);
+      return imb_get_errno(made) == 0 ? made : nullptr;
+    }();
+    return shared;
+  }
+
+  void sign(const uint8_t* nonce, Bytes message, uint8_t* tag) const {
+    if (library == nullptr) return other.value().sign(nonce, message, tag);
+    gcm_context_data context;
+    IMB_AES256_GCM_ENC(library, &expanded, &context, nullptr, nullptr, 0, nonce, message.data(),
+                       message.size(), tag, kTagBytes);
+  }
+
+  gcm_key_data expanded{};
+  IMB_MGR* library = shared_library();
+  std::optional<OpenSslGmac> other;
+};
+
+#else
+
+struct Gmac::Schedule : OpenSslGmac {
+  using OpenSslGmac::OpenSslGmac;
+};
 
 #endif
+
+void Gmac::sign(const uint8_t* nonce, Bytes message, uint8_t* tag) { schedule_->sign(nonce, message, tag); }
 
 void Gmac::Free::operator()(Schedule* schedule) const { delete schedule; }
 

@@ -1,5 +1,5 @@
 // AES-256-GMAC under one key. It is computed by intel-ipsec-mb if the build has found that library, which is
-// three times as fast but only for x86-64, and otherwise by OpenSSL. The tags are the same.
+// three times as fast but only for x86-64 with AES-NI, and otherwise by OpenSSL. The tags are the same.
 #pragma once
 
 #include <memory>
