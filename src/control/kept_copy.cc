@@ -33,8 +33,14 @@ void KeptCopy::write(const std::string& text) {
     replace_file(path_, text);
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
-    retrier_ = std::jthread(write_when_possible, path_, text);
+    try_later(text);
   }
+}
+
+void KeptCopy::try_later(const std::string& text) try {
+  retrier_ = std::jthread(write_when_possible, path_, text);
+} catch (const std::system_error& error) {
+  spdlog::warn("{} stays as it is until the next change: {}", path_.string(), error.what());
 }
 
 void KeptCopy::remove() {

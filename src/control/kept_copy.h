@@ -17,6 +17,8 @@ class KeptCopy {
   void remove();
 
  private:
+  void try_later(const std::string& text);
+
   std::filesystem::path path_;
   std::jthread retrier_;
 };

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "io/bpf_object.h"
+#include "io/start_work.h"
 #include "kernel/host_maps.h"
 #include "packet/time.h"
 #include "table/once.h"
@@ -55,7 +56,7 @@ class GrowingMap {
   void grow_for(size_t entries, Time now) {
     if (is_growing()) return finish_work(now);
     if (entries < room() / 4 * 3 || maps_.size() > bpf::kMostLargerMaps || now < grows_from_) return;
-    work_ = std::async(std::launch::async, [this, size = room_of(maps_.size())] {
+    work_ = start_work([this, size = room_of(maps_.size())] {
       made_.emplace(checked_bpf(
           bpf_map_create(BPF_MAP_TYPE_LRU_HASH, name_.c_str(), sizeof(Key), sizeof(Value), size, nullptr),
           "cannot make a larger map of flows"));
@@ -77,7 +78,7 @@ class GrowingMap {
     if (work_.wait_for(0s) != std::future_status::ready) return;
     try {
       if (work_.get() == Step::kMade) {
-        work_ = std::async(std::launch::async, [this, place = static_cast<uint32_t>(maps_.size() - 1)] {
+        work_ = start_work([this, place = static_cast<uint32_t>(maps_.size() - 1)] {
           larger_.put(place, made_.value().get());
           return Step::kGiven;
         });

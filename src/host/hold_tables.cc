@@ -5,6 +5,8 @@
 
 #include <bit>
 
+#include "io/start_work.h"
+
 namespace ff {
 namespace {
 
@@ -94,7 +96,7 @@ void HoldTables::tick(Time now) {
     store_once(shared.slots[older], uint32_t{0});
     std::optional<Table> old = std::move(tables_[older]);
     keep(older, std::nullopt);
-    work_ = std::async(std::launch::async, [this, older, old = std::move(old)]() mutable {
+    work_ = start_work([this, older, old = std::move(old)]() mutable {
       in_use_.erase(older);
       old.reset();
       return std::optional<Table>();
@@ -104,10 +106,9 @@ void HoldTables::tick(Time now) {
   const size_t slots = shared.slots[shared.newer];
   const size_t used = shared.used[shared.newer];
   if (used < slots / 2 || slots >= most_slots_ || now < grows_from_) return;
-  work_ = std::async(std::launch::async,
-                     [wanted = std::min(std::max(std::bit_ceil(3 * used), kFirstSlots), most_slots_)] {
-                       return std::optional(open(make_map(wanted)));
-                     });
+  work_ = start_work([wanted = std::min(std::max(std::bit_ceil(3 * used), kFirstSlots), most_slots_)] {
+    return std::optional(open(make_map(wanted)));
+  });
 }
 
 // A new table is made, then given to the programs, and then used. An agent that hands over begins no further
@@ -120,7 +121,7 @@ void HoldTables::finish_work(Time now) {
     if (std::optional<Table> made = work_.get()) {
       const int map = made->map.get();
       keep(older, std::move(made));
-      work_ = std::async(std::launch::async, [this, older, map] {
+      work_ = start_work([this, older, map] {
         in_use_.put(older, map);
         return std::optional<Table>();
       });

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/start_work.h"
+
 namespace ff {
 namespace {
 
@@ -26,7 +28,7 @@ void KernelTunnels::serve(LentRoutes& routes, FloodGuard& guard, Time now) {
   if (table_) programs_.note_flood(thread_, guard.is_flooded());
   if (work_.valid()) return finish_work(routes, guard, now);
   if (const bool attaches = table_ && must_attach_ && must_attach_.exchange(false); attaches || retired_) {
-    work_ = std::async(std::launch::async, [this, attaches, old = std::move(retired_)]() mutable {
+    work_ = start_work([this, attaches, old = std::move(retired_)]() mutable {
       old.reset();
       if (attaches) device_ = attach_();
       return Table();
@@ -35,7 +37,7 @@ void KernelTunnels::serve(LentRoutes& routes, FloodGuard& guard, Time now) {
   }
   const size_t slots = table_ ? table_->slots.size() : 0;
   if (now < load_at_ || (table_ && !(routes.is_crowded() && slots < most_slots_))) return;
-  work_ = std::async(std::launch::async, [this, slots] {
+  work_ = start_work([this, slots] {
     if (!ports_) find_memory();
     return programs_.make_table(thread_, generation_++, std::max(kFirstSlots, kGrowth * slots));
   });

@@ -53,9 +53,10 @@ Duration take_turn(Duration turn, ReadBatch read_batch) {
 
 }  // namespace
 
-void defer_signals() { const Signals stay_blocked({SIGHUP, SIGUSR2, SIGPIPE}); }
+// With SIGPIPE and SIGXFSZ blocked, a closed pipe or a limit on file sizes only fails the write.
+void defer_signals() { const Signals stay_blocked({SIGHUP, SIGUSR2, SIGPIPE, SIGXFSZ}); }
 
-Signals node_signals() { return Signals({SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGPIPE}); }
+Signals node_signals() { return Signals({SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGPIPE, SIGXFSZ}); }
 
 PacketLoop::PacketLoop(const Config& config, Link& link, Inheritance& inheritance, Signals signals)
     : signals_(std::move(signals)),
