@@ -195,7 +195,7 @@ void PortLeases::end_lapsed_claims(ServiceId service) {
 void PortLeases::lease(Store& store, const std::vector<ServicePort>& ports) {
   for (const ServicePort port : ports) leases_[port] = {};
   save();
-  const EtcdRevision written = unlocked(mutex_, [&] { return store.claim_ports(self_, ports); });
+  const EtcdRevision written = unlocked(mutex_, [&] { return store.lease_ports(self_, ports); });
   // Nobody gets them until the file says that they are held.
   for (const ServicePort port : ports) leases_[port] = {true, written, Clock::time_point::max()};
   absl::Cleanup undo = [&] { std::ranges::for_each(ports, std::bind_front(&PortLeases::give_up, this)); };

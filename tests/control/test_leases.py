@@ -152,6 +152,25 @@ def test_the_oldest_lapsed_claim_makes_way_when_no_port_is_free(
     assert not reaches_a_server(fabric, 5000)
 
 
+def test_a_departed_hosts_ports_are_not_leased_at_once(
+    files: Fabric, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The western host has listed the free ports before the eastern one leased any."""
+    fabric = start(files, "20000-20039")
+    claim_any(fabric, "earlier", "west-agent")
+    port = claim_any(fabric, "match")
+    aim_at(monkeypatch, port)
+    fabric.play(5000)
+    fabric.kill(EAST)
+    on(fabric, EAST, "agent", "--leave")
+    for number in range(40):
+        if fabric.post("west-agent", f"/claim?ports=any&owner=next-{number}&ttl_s=0") != 200:
+            break
+    held = {row["port"] for row in json.loads(fabric.get("west-agent", "/claims"))["claims"]}
+    assert len(held) > 8
+    assert port not in held
+
+
 def test_a_damaged_book_gives_out_no_port_that_may_have_a_match(files: Fabric) -> None:
     fabric = start(files, "20000-20999")
     port = claim_any(fabric, "match")

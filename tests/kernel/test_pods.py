@@ -99,12 +99,14 @@ class ApiServer(ThreadingHTTPServer):
         context.load_cert_chain(certificate, key)
         self.socket = context.wrap_socket(self.socket, server_side=True)
 
-    def add_pod(self, name: str, service: str, ports: str) -> None:
+    def add_pod(
+        self, name: str, service: str, ports: str, address: str = "172.17.0.2", containers: Any = ()
+    ) -> None:
         annotations = {"flowfabric/service": service, "flowfabric/port": ports}
         self.pods[name] = {
             "metadata": {"uid": name, "name": name, "namespace": "games", "annotations": annotations},
             "spec": {"nodeName": "node", "containers": []},
-            "status": {"podIPs": [{"ip": "172.17.0.2"}]},
+            "status": {"podIPs": [{"ip": address}], "containerStatuses": containers},
         }
         self.version += 1
 
@@ -202,6 +204,28 @@ def test_a_pod_has_its_targets_to_itself(node: Node) -> None:
     assert not node.api.ports_of("next")
     node.remove_pods("first")
     assert_served(node, node.await_ports("next")[0])
+
+
+def test_pods_that_turn_out_to_have_each_others_ip_addresses_get_new_ports(node: Node) -> None:
+    node.api.add_pod("red", node.service, str(ECHO_PORT), "172.17.0.3")
+    before = {*node.await_ports("red"), *node.run_pod("blue", str(ECHO_PORT))}
+    red, blue = (node.api.pods[name]["status"] for name in ("red", "blue"))
+    red["podIPs"], blue["podIPs"] = blue["podIPs"], red["podIPs"]
+    node.api.version += 1
+    for name in ("red", "blue"):
+        wait_until(lambda name=name: set(node.api.ports_of(name)) - before, f"{name} has a new port")
+    assert_served(node, node.api.ports_of("red")[0])
+
+
+def test_a_status_from_before_the_boot_gets_no_address(node: Node) -> None:
+    running = {"startedAt": "2001-02-03T04:05:06Z"}
+    node.api.add_pod("stale", node.service, "7604", containers=[{"state": {"running": running}}])
+    node.run_pod("witness", "7605")
+    node.run_pod("later-witness", "7606")
+    assert not node.api.ports_of("stale")
+    running["startedAt"] = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    node.api.version += 1
+    node.await_ports("stale")
 
 
 def test_a_burst_of_pods_is_not_too_many(node: Node) -> None:

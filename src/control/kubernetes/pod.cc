@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <set>
@@ -125,6 +126,27 @@ PodWish read_wish(const Config& config, const json& pod) {
 bool has_ended(const json& pod) {
   const json phase = part_of(pod, "/status/phase");
   return phase == "Succeeded" || phase == "Failed";
+}
+
+bool has_left_address(const json& pod, const Targets& targets) {
+  const json addresses = part_of(pod, "/status/podIPs");
+  return !addresses.empty() && std::ranges::any_of(targets, [&](const Endpoint& target) {
+    return std::ranges::none_of(
+        addresses, [&](const json& one) { return IpAddress::parse(one.value("ip", "")) == target.address; });
+  });
+}
+
+bool is_of_an_earlier_boot(const json& pod) {
+  timespec uptime{};
+  clock_gettime(CLOCK_BOOTTIME, &uptime);
+  const absl::Time booted_at = absl::Now() - absl::DurationFromTimespec(uptime);
+  const json containers = part_of(pod, "/status/containerStatuses");
+  return !containers.empty() && std::ranges::all_of(containers, [&](const json& container) {
+    const json started = part_of(container, "/state/running/startedAt");
+    absl::Time at;
+    return started.is_string() &&
+           absl::ParseTime(absl::RFC3339_full, started.get<std::string>(), &at, nullptr) && at < booted_at;
+  });
 }
 
 std::string pod_of_owner(std::string_view owner) {

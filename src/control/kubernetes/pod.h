@@ -25,6 +25,10 @@ struct PodWish {
 PodWish read_wish(const Config& config, const nlohmann::json& pod);
 // Its containers have ended for good, and its address may be another's.
 bool has_ended(const nlohmann::json& pod);
+// Its status lists IP addresses, and lacks that of one of these.
+bool has_left_address(const nlohmann::json& pod, const Targets& targets);
+// Its status is from before this machine's boot, so its IP addresses may be other pods' by now.
+bool is_of_an_earlier_boot(const nlohmann::json& pod);
 // The uid of the pod that a claim is for, or an empty string.
 std::string pod_of_owner(std::string_view owner);
 

@@ -96,9 +96,14 @@ std::vector<ApiWrite> PodClaims::serve_pod(const nlohmann::json& pod, const Live
   const std::shared_ptr<const Config> config = config_;
   const std::string uid = pod.at("metadata").at("uid");
   PodWish wish;
+  // A claim does not follow its pod to another IP address, since its players may have reached the pod that
+  // has the old one.
+  const auto has_left = [&](const Live& claim) { return has_left_address(pod, claim.targets); };
   // Neither a slip in an edit nor a gap in a pod's status ends its match.
   const auto keep_claims = [&] {
-    std::erase_if(unwanted, [&](const Name& name) { return pod_of_owner(name.second) == uid; });
+    std::erase_if(unwanted, [&](const Name& name) {
+      return pod_of_owner(name.second) == uid && !has_left(live.at(name));
+    });
   };
   const auto writes_for = [&](const PodAddresses& addresses, const char* reason, const std::string& warning) {
     std::vector<ApiWrite> writes = address_writes(pod, addresses);
@@ -109,7 +114,7 @@ std::vector<ApiWrite> PodClaims::serve_pod(const nlohmann::json& pod, const Live
   const auto still_true = [&] {
     std::set<uint16_t> own;
     for (const auto& [name, claim] : live) {
-      if (pod_of_owner(name.second) == uid) own.insert(claim.port);
+      if (pod_of_owner(name.second) == uid && !has_left(claim)) own.insert(claim.port);
     }
     return addresses_within(pod, own);
   };
@@ -126,10 +131,12 @@ std::vector<ApiWrite> PodClaims::serve_pod(const nlohmann::json& pod, const Live
   std::vector<uint16_t> ports;
   for (const PodPort& port : wish.ports) {
     const Name name{wish.backend, port.owner};
-    unwanted.erase(name);
     const auto held = live.find(name);
+    if (held != live.end() && has_left(held->second)) continue;
+    unwanted.erase(name);
     // Its container may have gone, and its IP address be the next pod's.
-    if (held == live.end() && (pod.at("metadata").contains("deletionTimestamp") || vanished_->has(uid)))
+    if (held == live.end() && (pod.at("metadata").contains("deletionTimestamp") || vanished_->has(uid) ||
+                               is_of_an_earlier_boot(pod)))
       continue;
     held != live.end() && held->second.is_at_gate && held->second.targets == port.targets
         ? ports.push_back(held->second.port)

@@ -91,9 +91,13 @@ class Store {
     EtcdRevision written = EtcdRevision::kNone;
     PortRivals rivals;
   };
+  // As claim_ports(), but a retired host's port is refused too, since its players may still try it.
+  EtcdRevision lease_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
+  enum class Retired : uint8_t { kMakeWay, kAreRivals };
   // The same for several claims in one write, of kMaxPortsInAClaim ports in all. It leaves out those that
   // have a rival.
-  Grants claim_each(const ClaimRecord& claimant, std::span<const std::vector<ServicePort>> claims);
+  Grants claim_each(const ClaimRecord& claimant, std::span<const std::vector<ServicePort>> claims,
+                    Retired retired = Retired::kMakeWay);
   // Those that are still the host's. No claim that it has sent before takes effect afterwards.
   void release_ports(const ClaimRecord& claimant, std::span<const ServicePort> ports);
   std::vector<ServicePort> claimed_by(NodeId host);
@@ -139,7 +143,8 @@ class Store {
   etcd::Entry replace(const etcd::Entry& entry, bool has_stopped, absl::FunctionRef<etcd::Txn(Stamp)> build,
                       bool leaves_tombstone = true);
   etcd::Txn reading_claims(std::span<const ServicePort> ports) const;
-  PortRivals rivals_in(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own);
+  PortRivals rivals_in(const etcd::Outcome& stored, std::span<const ServicePort> ports, NodeId own,
+                       Retired retired = Retired::kMakeWay);
   std::vector<etcd::Entry> read_host_entries();
   std::vector<Registration> read_hosts();
   std::vector<etcd::Entry> read_earlier_forwarders();
