@@ -493,6 +493,7 @@ Entries from before 0.5.0 use these names:
 
 ### Overload and floods
 
+- [A limit on tasks ended the agent](bugs/limit-on-tasks.md) (0.6.1)
 - [Refusals long after a flood that ran through a failure](bugs/a-flood-through-a-failure.md) (0.4.0)
 - [An ACK flood while a home is down](bugs/ack-flood.md) (0.2.0)
 - [A refusal after a flood and a failure](bugs/last-chances-at-the-gate.md) (0.4.0)
@@ -605,6 +606,8 @@ Entries from before 0.5.0 use these names:
 
 ### Claims and Kubernetes
 
+- [`any` gave out a rebooted host's ports within seconds](bugs/departed-hosts-ports.md) (0.6.1)
+- [After a node's reboot, two pods' addresses led to each other](bugs/swapped-pods.md) (0.6.1)
 - [A lapsed claim of `any` could not be renewed](bugs/lapsed-lease-lost-its-port.md) (0.6.1)
 - [`any` gave a console the port at which its old flow still lasted](bugs/port-came-back-too-soon.md) (0.6.1)
 - [With a read-only `state_dir`, no claim ever ended](bugs/claims-on-a-read-only-disk.md) (0.6.1)
@@ -716,6 +719,8 @@ Entries from before 0.5.0 use these names:
 
 ### Operating a fabric
 
+- [A limit on file sizes ended every forwarder](bugs/limit-on-file-sizes.md) (0.6.1)
+- [No node started on a CPU without AES-NI](bugs/cpu-without-aes.md) (0.6.1)
 - [`why` showed only a client's first cause](bugs/why-shows-the-first-cause.md) (0.6.0)
 - [Forwarders that took no players counted as a way in](bugs/closed-ways-in.md) (0.4.0)
 - [A dark name server held up an agent's stop](bugs/dark-name-server.md) (0.4.0)
