@@ -31,6 +31,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
 # Not recommended, since apt would then start an etcd on every node.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bird2, etcd-server, iproute2, nftables")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
-    ${PROJECT_SOURCE_DIR}/packaging/debian/postinst ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
+    ${PROJECT_SOURCE_DIR}/packaging/debian/preinst ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
+    ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

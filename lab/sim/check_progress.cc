@@ -70,6 +70,17 @@ void Progress::require_started() {
   });
 }
 
+void Progress::require_servers_resets_arrive(Time until) {
+  await(Breach::kHang, kAnswer, [&]() -> Obstacle {
+    for (const Connection& one : world_.history.connections()) {
+      if (one.established && !one.ended && one.server_aborted && *one.server_aborted < until &&
+          !one.server->died)
+        return one.name() + " has not had its server's RST";
+    }
+    return std::nullopt;
+  });
+}
+
 void Progress::require_open_connections_work() {
   std::vector<Client*> open;
   for (Client& client : players_.clients()) {

@@ -14,6 +14,8 @@ class Progress {
   void require_ready();
   // The same for a new fabric, whose panels must also find their places.
   void require_started();
+  // Those that were sent before then, though their clients send nothing more.
+  void require_servers_resets_arrive(Time until);
   void require_open_connections_work();
   void require_new_connections();
   // After the last connection has closed nothing is left of any, and every tuple can be used again.

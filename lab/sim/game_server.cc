@@ -27,10 +27,13 @@ class GameServer::Session final : public TcpEnd::Owner {
     if (!world_.random(Chance::kServers).chance(0.3)) return;
     const bool rude = world_.random(Chance::kServers).chance(world_.plan.traffic.rude);
     world_.timeline.after(world_.random(Chance::kServers).any_scale(10ms, world_.plan.traffic.longest_life),
-                          [this, rude] {
-                            connection_.server_closed = true;
-                            rude ? tcp_.drop(End::kAborted) : tcp_.close();
-                          });
+                          [this, rude] { end(rude); });
+  }
+
+  void end(bool is_rude) {
+    connection_.server_closed = true;
+    if (is_rude && tcp_.writable()) connection_.server_aborted = world_.now();
+    is_rude ? tcp_.drop(End::kAborted) : tcp_.close();
   }
 
   void on_message(size_t index, Bytes message) override {
@@ -82,6 +85,10 @@ void GameServer::receive(Bytes bytes) {
 
 void GameServer::hurry() {
   for (const auto& session : sessions_) session->tcp().hurry();
+}
+
+void GameServer::abort_all() {
+  for (const auto& session : sessions_) session->end(/*is_rude=*/true);
 }
 
 void GameServer::receive_tcp(const Packet& packet) {

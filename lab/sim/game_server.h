@@ -16,6 +16,7 @@ class GameServer {
   void receive(Bytes bytes);
   void die() { life_.died = world_.now(); }
   void hurry();
+  void abort_all();
 
  private:
   class Session;

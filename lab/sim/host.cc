@@ -44,6 +44,10 @@ void Host::hurry_servers() {
   for (GameServer* server : servers_) server->hurry();
 }
 
+void Host::abort_connections() {
+  for (GameServer* server : servers_) server->abort_all();
+}
+
 void Host::receive_from_server(Buffer packet) {
   world_.timeline.after(kLocalDelay, [this, id = node_.id, sent = std::move(packet)]() mutable {
     if (node_.id != id) return;

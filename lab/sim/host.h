@@ -18,6 +18,7 @@ class Host final : public Process, private AgentPorts {
   void set_backend(size_t backend, uint32_t weight, bool draining);
   const std::vector<BackendRecord>& backends() const { return backends_; }
   void hurry_servers();
+  void abort_connections();
   void set_route_to_players(bool has_route);
   void receive_from_server(Buffer packet);
   // A successor takes over from the agent, in no time.

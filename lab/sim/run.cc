@@ -5,6 +5,7 @@
 #include "lab/sim/check_timing.h"
 #include "lab/sim/network_mover.h"
 #include "lab/sim/site_changer.h"
+#include "lab/sim/upgrader.h"
 #include "lab/sim/vote_mover.h"
 
 namespace ff::lab::sim {
@@ -91,6 +92,7 @@ class Run {
     vote_mover_.start();
     site_changer_.start();
     network_mover_.start();
+    upgrader_.start();
     world_.timeline.run_for(world_.plan.fault_phase);
   }
 
@@ -102,6 +104,7 @@ class Run {
     world_.timeline.run_for(kStillUnderWay);
     progress_.require_ready();
     world_.timeline.trace("PHASE of exams");
+    if (!world_.plan.rough()) progress_.require_servers_resets_arrive(world_.now() - kStillUnderWay);
     progress_.require_open_connections_work();
     progress_.require_new_connections();
     if (world_.plan.kind == Kind::kLong) progress_.require_empty_tables();
@@ -116,6 +119,7 @@ class Run {
   VoteMover vote_mover_{world_};
   SiteChanger site_changer_{world_};
   NetworkMover network_mover_{world_};
+  Upgrader upgrader_{world_, fleet_};
   Progress progress_{world_, fleet_, router_, players_};
 };
 

@@ -424,18 +424,6 @@ def is_answered(udp: socket.socket) -> bool:
     return False
 
 
-def speak_if_forgotten(udp: socket.socket, address: tuple[str, int], since_loss: Stopwatch) -> None:
-    """For a silent player whose host's end is overdue: see docs/known-issues/stalls-at-a-loss.toml."""
-
-    def is_told() -> bool:
-        if not readable([udp], 0.1):
-            udp.sendto(TRIAL, address)
-        return bool(readable([udp], 0.1))
-
-    if since_loss.stood_s > 3 and not STRICT:
-        wait_until(is_told, "a player who sends is told")
-
-
 def receive_exactly(connection, size):
     received = bytearray()
     while len(received) < size:

@@ -20,7 +20,6 @@ from harness import (
     assert_echoes,
     read_greeting,
     readable,
-    speak_if_forgotten,
     wait_until,
 )
 from running_clock import Stopwatch, rest
@@ -75,8 +74,7 @@ def seen(tmp_path_factory: pytest.TempPathFactory) -> types.SimpleNamespace:
 
         lost_at, stopwatch = time.time(), Stopwatch()
         lab.do("site_down", site=LOST)
-        if not readable([unconnected], 2):
-            speak_if_forgotten(unconnected, (lab.info["vip6"], ECHO_PORT), stopwatch)
+        readable([unconnected], 2)
         goodbye = unconnected.recvfrom(99)
         goodbye_s = stopwatch.running_s
         enet.wait(30)

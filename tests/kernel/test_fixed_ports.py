@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import ECHO_PORT, PROGRAM, TOPOLOGY, Lab, readable, speak_if_forgotten
+from harness import ECHO_PORT, PROGRAM, TOPOLOGY, Lab, readable
 from running_clock import Stopwatch
 
 LOST = 3
@@ -36,8 +36,7 @@ def test_a_lost_servers_tuples_open_again_after_the_stated_time_out(tmp_path: Pa
         stopwatch = Stopwatch()
         for console in lost:
             with pytest.raises(ConnectionRefusedError):
-                if not readable([console], 2 - stopwatch.running_s):
-                    speak_if_forgotten(console, console.getpeername(), stopwatch)
+                readable([console], 2 - stopwatch.running_s)
                 console.recv(1)
         lab.run("router", PROGRAM, "backend", "drain", f"s{LOST}", "--force", "--config", lab.info["config"])
         retiring_at = time.monotonic()

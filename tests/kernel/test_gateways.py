@@ -5,10 +5,10 @@ import select
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from socket import AF_INET, AF_INET6, SOCK_DGRAM
+from socket import AF_INET, AF_INET6
 
 import pytest
-from harness import Lab, forget_neighbours, let_nodes_look, readable, speak_if_forgotten, wait_until
+from harness import Lab, forget_neighbours, let_nodes_look, readable, wait_until
 from one_host import (
     HOST,
     SilenceError,
@@ -186,8 +186,7 @@ def test_a_host_whose_players_card_loses_carrier_closes_and_resets_them(lab: Lab
         for player in sockets:
             player.settimeout(3)
             with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
-                if player.type == SOCK_DGRAM and not readable([player], 1.7 - stopwatch.running_s):
-                    speak_if_forgotten(player, player.getpeername(), stopwatch)
+                readable([player], 1.7 - stopwatch.running_s)
                 player.recv(1)
         assert stopwatch.running_s <= 2
     assert "eth1 has no carrier" in fault(lab)

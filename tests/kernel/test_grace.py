@@ -12,7 +12,6 @@ from harness import (
     is_answered,
     read_greeting,
     readable,
-    speak_if_forgotten,
     wait_until,
 )
 from one_host import HOST, one_host_lab, shell
@@ -54,8 +53,6 @@ def test_a_cut_resets_nobody_and_a_loss_everybody(tmp_path: Path) -> None:
         lab.do("forwarder_crash", site=0, forwarder=0, restart_after_ms=0)
         for player in streams + flows:
             with pytest.raises((ConnectionResetError, ConnectionRefusedError)):
-                if player in flows:
-                    speak_if_forgotten(player, player.getpeername(), stopwatch)
                 player.recv(1)
             assert time.monotonic() - began_at > RESET_AFTER_S
         assert stopwatch.running_s < RESET_AFTER_S + 1

@@ -199,6 +199,28 @@ def answers(player: socket.socket) -> bool:
     return True
 
 
+def test_replies_wait_for_a_paused_agent_once_its_pass_is_stale(lab: Lab) -> None:
+    with both_ends(lab, AF_INET) as (client, server):
+
+        def download() -> None:
+            server.sendall(b"tick")
+            assert receive_exactly(client, 4) == b"tick"
+
+        def dropped() -> int:
+            return int(lab.forwarder_statuses(1)[0]["counters"]["dropped_datagrams"]["unauthenticated"])
+
+        wait_for_kernels(lab, download, replies=1)
+        before = dropped()
+        with lab.frozen(lab.backend(1, 0)):
+            time.sleep(1.8)
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            server.close()
+            time.sleep(0.1)
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+        assert dropped() == before
+
+
 def test_replies_go_sealed_while_the_network_drops_tunnels(lab: Lab) -> None:
     with players(lab) as sockets:
         with at_switch(lab, [HOST], "udp checksum 0 drop", name="middlebox"):

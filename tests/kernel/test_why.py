@@ -19,10 +19,8 @@ from harness import (
     is_answered,
     read_greeting,
     readable,
-    speak_if_forgotten,
     wait_until,
 )
-from running_clock import Stopwatch
 from test_services import apply
 
 SERVICES = """
@@ -160,10 +158,8 @@ def test_each_drop_has_its_own_cause(tmp_path: Path) -> None:
         assert logged(RELEASED) == [("udp", "reset", "released")]
 
         lab.do("site_down", site=1)
-        stopwatch = Stopwatch()
         with pytest.raises(ConnectionRefusedError):
-            if not readable([players[LOST]], 2):
-                speak_if_forgotten(players[LOST], players[LOST].getpeername(), stopwatch)
+            readable([players[LOST]], 2)
             players[LOST].recv(99)
         wait_until(lambda: {"dead", "gone"} & {cause for *_, cause in logged(LOST)}, "the loss is logged")
         assert ("reset", "dead") in why("{}:{}".format(*players[LOST].getsockname()))

@@ -135,3 +135,26 @@ def test_a_drill_runs_from_it(program, tmp_path):
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["slow_motion"]["factor"] > 1
     assert report["connections"]["moved_survived"] > 0
+
+
+@pytest.mark.parametrize(
+    ("installed", "is_active", "forwarders", "status"),
+    [
+        ("0.5.1", "true", """echo '[{"name": "ams/0"}]'""", 1),
+        ("0.5.1", "true", "false", 1),
+        ("0.5.1", "true", "echo '[]'", 0),
+        ("0.5.1", "false", "false", 0),
+        ("0.6.0", "true", """echo '[{"name": "ams/0"}]'""", 0),
+    ],
+)
+def test_it_is_not_installed_while_forwarders_with_other_datagrams_run(
+    deb: Path, tmp_path: Path, installed: str, is_active: str, forwarders: str, status: int
+) -> None:
+    run("dpkg-deb", "--control", deb, tmp_path / "control")
+    for name, script in {"systemctl": is_active, "flowfabric": forwarders}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    path = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    done = subprocess.run([tmp_path / "control/preinst", "upgrade", installed], env=path, capture_output=True)
+    assert done.returncode == status
+    assert (b"Stop them first" in done.stderr) == (status == 1)

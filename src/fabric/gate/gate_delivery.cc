@@ -255,13 +255,22 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   if (hold.client_acked != acked) hold.count_acks(1, node_.now());
   if (may_change_isns) tcp_.handshakes.on_syn_ack(hold, reply);
   if (may_change_isns && hold.isns() != before) homes_.announce(hold);
-  if (was_open && !hold.open() && reply.has(tcp::kRst))
-    node_.notifier.note_ended(hold.flow, Counter::kEndedServerReset);
+  if (was_open && reply.has(tcp::kRst)) follow_reset(hold, reply);
   if (was_open && hold.finished()) homes_.announce_close(hold);
   // Forged SYNs must not fill the kernel's table.
   if (!reply.has(tcp::kSyn) || table_.unconfirmed(hold.flow) < kFewHandshakes + table_.size() / 16)
     guard.offer();
   return true;
+}
+
+void GateDelivery::follow_reset(Hold& hold, const Packet& reset) {
+  if (hold.open() && tcp_.brake.has_spoilt(hold, reset)) {
+    tcp_.ends.send_to_client(hold, {.seq = hold.server_next, .flags = tcp::kRst}, Counter::kReplies);
+    hold.on_server_reset(to_seconds(node_.now()));
+  }
+  if (hold.open()) return;
+  node_.notifier.note_ended(hold.flow, Counter::kEndedServerReset);
+  if (reset.has(tcp::kAck)) lent_.note_reset(hold);  // Any other answers a segment, which will come again.
 }
 
 }  // namespace ff

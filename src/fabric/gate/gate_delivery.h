@@ -42,6 +42,7 @@ class GateDelivery {
   bool spares_cookie(const Hold& hold, const Packet& packet, bool ends_handshake);
   // False if the reply must not leave.
   bool follow_server(Hold& hold, const Packet& reply);
+  void follow_reset(Hold& hold, const Packet& reset);
 
   Node& node_;
   AgentPorts& ports_;

@@ -104,7 +104,7 @@ void Decider::pursue(Case& open_case) {
 
 void Decider::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
-  if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline)
+  if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline && !cases_.renew_if_owed(open_case))
     return cases_.close(open_case, Counter::kDropNoRoute);
   note_own_host(node_, open_case);
   const bool moved = has_moved(node_, open_case);
@@ -219,6 +219,8 @@ void Decider::brief_homes(Case& open_case) {
         is_in_grace(node_, open_case.key.flow, named.route.host))
       continue;
     open_case.briefed = true;
+    // It may have used up its life in the grace.
+    if (node_.services.grace_of(open_case.key.flow) > Duration{}) open_case.opened_at = node_.now();
     seats_.send_to_panel(open_case.key.shard,
                          msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack});
   }

@@ -53,12 +53,25 @@ Duration until_unconfirmed_ends(const Facts& facts) {
   return offered ? until_last_moment(facts, facts.new_flow->waited + farther) : Duration{};
 }
 
+// No deadline forces a guess if several sites fell silent together. So a client that came before the router
+// had left them, and may have gone back, must have stayed. Later, a lone datagram may still be a straggler,
+// and its error would end the port's next session.
+bool may_be_a_visit(const Facts& facts) {
+  const Duration outage = facts.silence->outage();
+  if (facts.sites_lost < 2 || !facts.presence || outage >= kRouterLeavesWithin + kLinger) return false;
+  const Presence& client = *facts.presence;
+  const Duration seen_for = client.stayed - client.since_packet;
+  if (outage - client.stayed >= kRouterLeavesWithin) return seen_for < kSteadyGap;
+  return seen_for < kStay || client.gap > kClientRetriesWithin;
+}
+
 // A silent site that is only cut off serves its UDP flows, and new ones on their tuples, until the router has
 // taken them away. So none is ended before that. A packet that comes after the verdict shows that its player
 // has left, and an error that answers no such packet leaves as late as it can. Only the deadline for one
 // site's loss forces that guess, so it is not made if several sites fell silent together.
 Duration until_sites_flow_ends(const Facts& facts) {
   if (facts.tcp || facts.sites_lost == 0 || !facts.silence) return {};
+  if (may_be_a_visit(facts)) return Duration::max();
   const Duration outage = facts.silence->outage();
   const Duration router_left_in = kRouterLeavesWithin + kBeat - outage;
   // The last in line must be in time too.

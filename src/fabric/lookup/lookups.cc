@@ -301,7 +301,8 @@ Time Lookups::run_timers() {
 }
 
 void Lookups::retry(Case& open_case) {
-  if (node_.now() - open_case.opened_at >= kCaseLasts) return cases_.close(open_case, Counter::kDropNoRoute);
+  if (node_.now() - open_case.opened_at >= kCaseLasts && !cases_.renew_if_owed(open_case))
+    return cases_.close(open_case, Counter::kDropNoRoute);
   open_case.backlog.drop_expired(node_);
   if (open_case.is_wide()) return decider_.retry(open_case);
   // The route would be here by now, so a forwarder on the packets' way may have gone.

@@ -22,7 +22,11 @@ bool is_far(uint32_t number, std::optional<uint32_t> last) {
 // The network may have shortened it.
 bool Stay::ends_pause(Time at) const { return last_ && at - *last_ >= kSteadyGap - kCopiesWithin; }
 
-void Stay::see_datagram(Time at) { last_ = since_ = std::max(at, last_.value_or(at)); }
+void Stay::see_datagram(Time at) {
+  since_ = last_ ? std::min(since_, at) : at;
+  longest_gap_ = std::max(longest_gap_, at - last_.value_or(at));
+  last_ = std::max(at, last_.value_or(at));
+}
 
 // Bytes that never came here went elsewhere, and so did the answer to a probe. A keepalive is one byte
 // behind. Such a sign does not say when the client was away, but it was not while its IPv4 ids ran on.

@@ -24,7 +24,7 @@ struct Presence {
 
 class Stay {
  public:
-  // A UDP client has no stay, only a last packet.
+  // A UDP client shows nothing but the times of its datagrams.
   void see_datagram(Time at);
   // A stay is one connection's, and a dead host's tuple may have a new one. Returns whether this shows that.
   bool see_segment(Time at, const Packet& packet, std::optional<uint16_t> id = std::nullopt);

@@ -62,6 +62,10 @@ class LentHolds {
   // It must open the hold, whose handshake the kernel has ended at that time.
   void open_holds_with(std::function<void(Hold&, Time)> open) { open_hold_ = std::move(open); }
 
+  // Whether the kernel or the gate has passed it, the open hold's client has been sent a RST.
+  void report_resets_to(std::function<void(const Hold&)> report) { report_reset_ = std::move(report); }
+  void note_reset(const Hold& hold) const { report_reset_(hold); }
+
   HeardPorts& heard_ports(NodeId from, uint16_t round);
 
   // The kernel passes nothing after `until`, unless it renews that by its echoes.
@@ -89,6 +93,7 @@ class LentHolds {
   std::vector<IpAddress> withheld_;
   std::function<Hold*(const Flow&)> find_hold_ = [](const Flow& /*flow*/) { return nullptr; };
   std::function<void(Hold&, Time)> open_hold_;
+  std::function<void(const Hold&)> report_reset_ = [](const Hold& /*hold*/) {};
   mutable uint32_t lendings_ = static_cast<uint32_t>(node_.now().time_since_epoch().count());
   std::optional<uint32_t> lists_;  // The node's services when their ids were shared.
   Time count_at_{};

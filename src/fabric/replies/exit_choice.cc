@@ -147,7 +147,10 @@ void ExitChoice::review() {
   list_candidates();
   if (candidates_.empty()) return;
   const std::vector<NodeId> best = best_candidates();
-  for (uint32_t share = 0; share < kReplyShares; ++share) exits_[share] = best[share % best.size()];
+  for (uint32_t share = 0; share < kReplyShares; ++share) {
+    const NodeId exit = best[share % best.size()];
+    has_had_trouble_ |= std::exchange(exits_[share], exit) != exit || !answers(*find(exit));
+  }
 }
 
 }  // namespace ff

@@ -51,6 +51,7 @@ class ExitChoice {
   void avoid(const std::vector<NodeId>& failed);
   void note_proven(NodeId exit);
   void review();
+  bool take_trouble() { return std::exchange(has_had_trouble_, false); }
 
   std::span<const Candidate> candidates() const { return candidates_; }
   // Null if it knows of no forwarder.
@@ -79,6 +80,7 @@ class ExitChoice {
   std::vector<NodeId> ranked_;  // By site, best first.
   std::pair<uint64_t, size_t> ranked_for_;
   Time reviewed_at_{};
+  bool has_had_trouble_ = false;
   std::vector<Candidate> candidates_;
   std::array<NodeId, kReplyShares> exits_{};
 };

@@ -36,6 +36,8 @@ class ReplySender final : public Ports {
   Time tick();
   // Those that it uses, or that stand by.
   std::vector<NodeId> exits() const;
+  // Whether an exit has been left or silent since the last call.
+  bool take_trouble() { return choice_.take_trouble(); }
   void avoid(const std::vector<NodeId>& failed) { choice_.avoid(failed); }
   void note_proven(NodeId exit) { choice_.note_proven(exit); }
 

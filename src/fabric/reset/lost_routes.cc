@@ -27,18 +27,25 @@ Time LostRoutes::tick(bool has_fault) {
   return due_ = node_.now() + kLapGap;
 }
 
-// A UDP client that has been told is told again only while it sends.
+// A forwarder drops a UDP client's notice that has waited, and nothing shows that one has arrived. So a
+// silent client is told again ever more seldom, and one that sends in each lap.
 void LostRoutes::look_at(Hold& hold) {
   replies_.watch(hold);
+  const Time now = node_.now();
   const auto known = last_lap_.find(hold.id);
-  const Time since = known != last_lap_.end() ? known->second : node_.now();
-  const bool rests = since == Time{} && to_seconds(node_.now()) > hold.heard_at + Seconds{1};
+  Outage outage = known != last_lap_.end() ? known->second : Outage{now};
+  const bool rests = now < outage.repeat_at && to_seconds(now) > hold.heard_at + Seconds{1};
   if (!rests && has_route(hold) && !replies_.has_lost_replies_of(hold)) return;
   const Duration grace = node_.services.grace_of(hold.flow);
   const bool is_due =
-      node_.now() - since >= grace + (replies_.has_lost_all_replies_of(hold) ? 0s : kOutageAllowed);
-  this_lap_[hold.id] = is_due ? Time{} : since;
-  if (is_due && !rests) end(hold);
+      outage.first_told_at ||
+      now - outage.since >= grace + (replies_.has_lost_all_replies_of(hold) ? 0s : kOutageAllowed);
+  const HoldId id = hold.id;
+  if (is_due && !rests && end(hold)) {
+    outage.first_told_at = outage.first_told_at.value_or(now);
+    outage.repeat_at = now + std::max((now - *outage.first_told_at) / 2, 2 * kLapGap);
+  }
+  this_lap_[id] = outage;
 }
 
 // The agent cannot know a server's mark. But a reply gets to it only if Linux has found a route.
@@ -49,13 +56,14 @@ bool LostRoutes::has_route(const Hold& hold) {
 }
 
 // A UDP flow keeps its hold, or a client that goes on sending would reach another server.
-void LostRoutes::end(Hold& hold) {
+bool LostRoutes::end(Hold& hold) {
   Peer* teller = node_.peers.find(hold.via);
   if (teller == nullptr || !node_.peers.alive(*teller))
     teller = view_.spreader(node_.hasher.key(hold.flow).shard);
-  if (teller == nullptr) return;
+  if (teller == nullptr) return false;
   node_.transport.send(*teller, msg::NoWayBack{hold.flow, hold.server_next, node_.clocks.ballot()});
   if (hold.flow.is_tcp()) expiry_.abort(hold);
+  return true;
 }
 
 }  // namespace ff

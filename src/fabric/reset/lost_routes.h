@@ -24,11 +24,17 @@ class LostRoutes {
   Time tick(bool has_fault);
 
  private:
-  using Outages = absl::flat_hash_map<HoldId, Time>;
+  struct Outage {
+    Time since;
+    std::optional<Time> first_told_at;
+    Time repeat_at{};
+  };
+  using Outages = absl::flat_hash_map<HoldId, Outage>;
 
   void look_at(Hold& hold);
   bool has_route(const Hold& hold);
-  void end(Hold& hold);
+  // False if no forwarder could be asked.
+  bool end(Hold& hold);
 
   Node& node_;
   AgentPorts& ports_;
@@ -38,7 +44,6 @@ class LostRoutes {
   ReplyTest& replies_;
   Time due_{};
   size_t next_ = 0;
-  // Since when each hold's player has had no route, or Time{} once a UDP one has been told.
   Outages last_lap_;
   Outages this_lap_;
 };

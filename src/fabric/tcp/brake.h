@@ -8,6 +8,7 @@
 
 #include "fabric/knowledge.h"
 #include "fabric/tables/hold.h"
+#include "fabric/tables/window.h"
 
 namespace ff {
 
@@ -20,6 +21,12 @@ class Brake {
   }
   bool holds_back(const Hold& hold, const Packet& reply) {
     return !cut_off_.empty() && is_unanswered(hold, reply);
+  }
+  // The server's RST follows bytes that have been held back, so its client would not take it.
+  bool has_spoilt(const Hold& hold, const Packet& reset) const {
+    return waits_.contains(hold.id) && reset.has(tcp::kAck) &&
+           window::between(reset.seq, hold.server_next + 1, hold.server_next + window::kLargestWindow) &&
+           window::between(reset.ack, hold.client_acked, hold.client_next);
   }
   bool is_on() const { return !cut_off_.empty(); }
   // The kernel must then pass no reply.

@@ -2,7 +2,6 @@
 // error. It waits, and goes on when the split ends.
 #include <gtest/gtest.h>
 
-#include "tests/known_issue.h"
 #include "tests/sim/mending.h"
 #include "tests/sim/steered.h"
 
@@ -117,19 +116,34 @@ struct VisitAcrossASplit : Steered {
 };
 
 // With no route at the homes, the visit looks like a new flow's second try.
-TEST(WaitingFlows, AVisitAcrossASplitDrawsNoErrorBeforeTheRouterShouldHaveLeft) {
+TEST(WaitingFlows, AUdpFlowThatVisitsTheMajorityInASplitGoesOn) {
   for (const bool loses_route : {false, true}) {
     VisitAcrossASplit stage(loses_route);
-    stage.run_for(1400ms);
+    stage.run_for(5s);
     EXPECT_FALSE(stage.flow->ended) << loses_route;
   }
 }
 
-TEST(KnownIssueResets, AUdpFlowThatVisitsTheMajorityInASplitGoesOn) {
-  VisitAcrossASplit stage(/*loses_route=*/false);
-  stage.world.findings.collect();
-  stage.run_for(3s);
-  expect_known_issue("was ended", [&] { EXPECT_FALSE(stage.flow->ended) << "it was ended"; });
+// An error names only the ports.
+TEST(WaitingFlows, ALateDatagramOfAPortsLastSessionDoesNotEndItsNextInASplit) {
+  Steered stage(punctual_plan({1, 1, 1, 1, 1}, /*udp=*/1, 100ms, Kind::kMixed));
+  stage.place_in(3);
+  stage.stay_at(3, {});
+  Client& last = *stage.players.connect_newcomers(1, 100ms).front();
+  stage.run_for(700ms);
+  PacketSpace space;
+  const Buffer straggler = copy_of(build_udp(space, last.connection().flow, Direction::kToServer,
+                                             last.connection().message(Direction::kToServer, 0)));
+  stage.set_split(3, true);
+  last.leave(End::kVanished);
+  stage.run_for(1800ms);
+  stage.players.reconnect(last.connection());
+  const Connection& next = stage.world.history.connections().back();
+  stage.stay_at(3, 200ms);
+  ASSERT_TRUE(next.established && next.flow == last.connection().flow);
+  stage.fleet.forwarders.front().receive_from_player(straggler);
+  stage.run_for(5s);
+  EXPECT_FALSE(next.ended);
 }
 
 }  // namespace

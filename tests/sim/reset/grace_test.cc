@@ -231,5 +231,25 @@ TEST(Grace, IsEachServicesOwn) {
   }
 }
 
+// That datagram's case would run out just after the grace, when the homes have begun to count on it.
+TEST(Grace, AUdpClientThatSendsOnceInItIsToldInTime) {
+  for (Duration sends_after = 1000ms; sends_after <= 1800ms; sends_after += 200ms) {
+    Plan plan = Patient::plan_of({1, 1, 1}, 5s);
+    plan.traffic.udp = 1;
+    plan.traffic.punctual = true;
+    plan.traffic.retransmit = plan.traffic.udp_patience = 200s;
+    Stage stage(std::move(plan));
+    stage.run_for(3s);
+    const std::vector<Client*> clients = stage.players.connect_newcomers(48, std::nullopt);
+    stage.run_for(2s);
+    stage.darken(0);
+    stage.run_for(sends_after);
+    for (Client* client : clients) client->begin_exchange();
+    stage.run_for(6s - sends_after);
+    for (const Connection& one : stage.world.history.connections())
+      EXPECT_TRUE(!one.server->died || one.ended) << one.name() << " after " << sends_after / 1ms << " ms";
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
