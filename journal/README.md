@@ -403,6 +403,8 @@ Entries from before 0.5.0 use these names:
 
 ### Resetting a dead host's clients
 
+- [A silent UDP client was never told of its host's end](bugs/case-ends-before-its-error.md) (0.6.1)
+- [A server's RST that the fabric lost was never sent again](bugs/servers-reset-sent-once.md) (0.6.1)
 - [A forgotten host's tuples were only in memory](bugs/closed-tuples.md) (0.4.0)
 - [A RST's copy hung the player's next connection](bugs/copies-of-a-rst.md) (0.3.0)
 - [A dead host's UDP client was counted twice](bugs/counted-twice.md) (0.4.0)
@@ -458,6 +460,7 @@ Entries from before 0.5.0 use these names:
 
 ### Splits and overlapping faults
 
+- [In a split, one datagram on the wrong side ended a live UDP flow](bugs/one-datagram-across-a-split.md) (0.6.1)
 - [Ninety seconds with no quorum](bugs/fence-without-a-quorum.md) (0.4.0)
 - [The agent's probe took the answer that the ingress needed](bugs/half-open-probes-in-a-split.md) (0.3.0)
 - [A late answer is no sign of a recent absence](bugs/late-answers-in-a-split.md) (0.4.0)
@@ -564,6 +567,7 @@ Entries from before 0.5.0 use these names:
 
 ### Handovers and upgrades
 
+- [A package that was installed too early could reset a host's players](bugs/package-installed-too-early.md) (0.6.1)
 - [A handover that was called off left its backends in etcd](bugs/called-off-handovers.md) (0.4.0)
 - [A successor that failed did harm](bugs/failed-successors.md) (0.3.0)
 - [Fragments in a handover](bugs/fragments-in-a-handover.md) (0.4.0)
