@@ -60,7 +60,7 @@ target_sources(test_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench/hosts.cc)
 # The large programs are compiled eight files at a time, so a private name must be unique in its folder.
 set_target_properties(test_fabric test_control test_node PROPERTIES UNITY_BUILD ${FLOWFABRIC_UNITS})
 set(with_common_names amplification crowded_datagrams fast_open flood half_open_hold handover_tables hold kernel_echo
-    ledger many_hosts nudger odd_packets orphaned_host players probes verdicts yields)
+    ledger many_hosts nudger odd_packets orphaned_host players probes unseen_packets verdicts yields)
 list(TRANSFORM with_common_names REPLACE ".+" "fabric/\\0_test.cc")
 set_source_files_properties(${with_common_names} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 add_subdirectory(sim)

@@ -15,11 +15,17 @@ class KeptCopy {
   // A failure is only logged.
   void write(const std::string& text);
   void remove();
+  // For a copy whose loss would harm players. It sets room aside in a file of its own, for the time when the
+  // disk is full. A disk that takes nothing at all leaves the copy beside a table that has moved to memory,
+  // so read it from latest_of() its path.
+  void keep_room();
 
  private:
   void try_later(const std::string& text);
+  bool write_in_room(const std::string& text) const;
 
   std::filesystem::path path_;
+  bool keeps_room_ = false;
   std::jthread retrier_;
 };
 

@@ -53,6 +53,9 @@ class Agent {
   void set_fault(std::string_view reason);
   // Some of the servers' RSTs have been dropped on their way here.
   void on_lost_resets();
+  // An earlier agent's kernel may have queued the servers' next packets, and passed later ones itself. They
+  // then do not show how far a server has got.
+  void set_replies_may_be_old(bool may_be);
   // From the kernel's programs. It must come before any packet that has arrived after it.
   void on_news(std::span<const HoldNews> news, Time now);
   // The host can no longer reach this connection's server.
@@ -85,8 +88,9 @@ class Agent {
   // Before any other call: the table was kept by an agent that has ended. This one finishes if the other
   // nodes show it to be an older copy. It serves the table's connections meanwhile.
   void check_table();
-  // In place of that, if nothing on this machine shows that the table is the latest.
-  void doubt_table();
+  // In place of that, if nothing on this machine shows that the table is the latest. No agent has run here
+  // since `last_run`.
+  void doubt_table(Time last_run = Time::max());
   // It is not in doubt, or they have had their say.
   bool trusts_table() const;
 

@@ -7,6 +7,7 @@
 #include "fabric/recovery/resumption.h"
 #include "fabric/startup/startup_forwarder.h"
 #include "io/clock.h"
+#include "node/exit_deadline.h"
 #include "node/export_watch.h"
 #include "node/node.h"
 #include "node/service_relay.h"
@@ -265,7 +266,13 @@ void ForwarderWorker::run(Announcer& announcer, std::optional<Predecessor> prede
     control.reload();  // The predecessor may have been told to, after this process had read the file.
   }
   if (startup) std::exchange(startup, nullptr)->hand_over(node.forwarder());
-  if (loop_.run(node, control, &announcer) == PacketLoop::End::kHandedOver) return;
+  ExitDeadline deadline;
+  // The process's other forwarders may have yet to leave.
+  const Duration for_others = config_.threads > 1 ? 2 * (kLongestGoodbye + kRetirePatience) : Duration{};
+  deadline.set(for_others + ExitDeadline::kBeforePlayersAreReset);
+  const PacketLoop::End end = loop_.run(node, control, &announcer);
+  deadline.set(for_others + ExitDeadline::kSoon);
+  if (end == PacketLoop::End::kHandedOver) return;
   if (!control.retire(kRetirePatience))
     return spdlog::warn("etcd did not hear that this forwarder has stopped");
   if (ledger_) ledger_->drop_bookmark();

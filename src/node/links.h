@@ -89,6 +89,8 @@ class AgentLink : public Link {
   // From now on, also with no agent, the kernel answers the monitors for this host alone, but not before
   // then.
   virtual void let_kernel_answer_for(NodeId /*host*/, Time /*from*/) {}
+  // The last batch may have waited since before this process had replaced an earlier agent's programs.
+  virtual bool batch_may_be_old() const { return false; }
   // True once whenever some of the servers' RSTs have not reached the agent.
   virtual bool has_lost_resets(Time /*now*/) { return false; }
 };

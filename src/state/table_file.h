@@ -44,6 +44,10 @@ class TableFile {
 
   // A table in memory is always saved. One on a disk is after save(), unless the disk is behind.
   void save();
+  // The same, however long the disk takes.
+  void finish_saving() {
+    if (disk_) disk_->finish_saving();
+  }
   bool has_unsaved_hold() const { return disk_ && last_hold_id() != saved_hold_id_; }
   bool awaits_save() const { return disk_ && disk_->has_changes() && !disk_->is_behind(); }
   bool disk_is_behind() const { return disk_ && disk_->is_behind(); }

@@ -32,6 +32,11 @@ class TableOnDisk {
     for (const MutableBytes run : last_runs_) copy_.insert(copy_.end(), run.begin(), run.end());
     thread_.run([this] { has_failed_ = !write_copy(); });
   }
+  void finish_saving() {
+    thread_.wait();
+    save();
+    thread_.wait();
+  }
   bool has_changes() const { return !changed_.empty(); }
   bool is_behind() const { return thread_.is_behind() || has_failed_; }
   DiskThread& thread() { return thread_; }

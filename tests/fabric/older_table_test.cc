@@ -321,6 +321,22 @@ TEST(OlderTable, TheLatestKeepsTheUdpFlowsOfSeveralServersThroughALongAbsence) {
   }
 }
 
+TEST(OlderTable, OneWhoseAgentRanNoLongerKeepsThemWhateverTheTimeout) {
+  DoubtedTable host;
+  host.fabric.settings.services.front().udp_timeout = 3s;
+  host.open_flows(200ms);
+  const size_t held = host.fabric.holds(DoubtedTable::kHost);
+  ASSERT_GT(held, 0U);
+  const Time last_run = host.fabric.now + 2s;
+  host.fabric.frozen = {1, 2, 3, DoubtedTable::kHost};
+  host.fabric.run_for(40s);
+  host.fabric.frozen.clear();
+  host.fabric.crash_agent(DoubtedTable::kHost);
+  host.fabric.agent(DoubtedTable::kHost)->doubt_table(last_run);
+  host.fabric.run_for(3s);
+  EXPECT_EQ(host.fabric.holds(DoubtedTable::kHost), held);
+}
+
 // It has the last beat and the last hold's number, so no node can tell that it lacks flows.
 struct UnexposedTable : DoubtedTable {
   UnexposedTable() {

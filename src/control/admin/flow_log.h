@@ -3,10 +3,7 @@
 // lines, which are counted, and never delays a packet.
 #pragma once
 
-#include <boost/asio/steady_timer.hpp>
-
 #include "control/admin/endings.h"
-#include "control/background.h"
 #include "control/config/config.h"
 
 namespace ff {
@@ -14,26 +11,19 @@ namespace ff {
 class FlowLog {
  public:
   // `wake` makes the packet thread call collect().
-  explicit FlowLog(std::function<void()> wake) : wake_(std::move(wake)) {}
-  ~FlowLog() { writer_.stop(); }
+  explicit FlowLog(std::function<void()> wake);
+  // A write that hangs is left behind.
+  ~FlowLog();
 
   void collect(std::span<const EndingLog* const> logs, const std::shared_ptr<const Config>& config,
                const std::shared_ptr<const Membership>& membership);
-  uint64_t left_out() const { return left_out_; }
+  uint64_t left_out() const;
 
  private:
-  void write(const std::vector<Ending>& endings, const Config& config);
+  struct Writer;
 
-  std::function<void()> wake_;
+  std::shared_ptr<Writer> writer_;
   bool has_started_ = false;
-  std::atomic<bool> is_busy_ = false;
-  std::atomic<uint64_t> left_out_ = 0;
-
-  // The writer's.
-  Background writer_;
-  boost::asio::steady_timer rest_{writer_.io()};
-  HostNames host_names_;
-  bool has_warned_ = false;
 };
 
 }  // namespace ff

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/config/key_file.h"
+#include "control/memory_copy.h"
 
 namespace ff {
 namespace {
@@ -25,7 +26,7 @@ std::string copy_heading(const Config& config) {
 // After the heading come the entry's revision, a space and its value. It is absent if there is no copy.
 etcd::Entry kept_entry(const Config& config) {
   try {
-    const std::string text = read_small_file(copy_path(config));
+    const std::string text = read_small_file(latest_of(copy_path(config)));
     const std::string heading = copy_heading(config);
     if (!text.starts_with(heading)) return {};
     const std::pair<std::string, std::string> parts =
@@ -113,6 +114,8 @@ ServiceReader::ServiceReader(const Config& config, bool has_kept_table)
       copy_(copy_path(config)) {}
 
 std::shared_ptr<const ServiceRecord> ServiceReader::take(const etcd::Entry& entry) {
+  // An agent that started with older services would end the flows of the change that it had already made.
+  if (!taken_ && config_.role == Role::kAgent) copy_.keep_room();
   if (std::exchange(taken_, entry.modified) == entry.modified) return nullptr;
   if (entry.modified < oldest_) throw Refused("etcd has older services than this node had, which it keeps");
   auto record = std::make_shared<const ServiceRecord>(decode_services(entry));

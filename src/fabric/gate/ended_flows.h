@@ -36,10 +36,11 @@ class EndedFlows {
   // In an older copy of the table, a hold that has run out, or may have had its time at a closed port, may be
   // of a tuple that has since opened at another server. It may neither deliver nor answer with errors, so it
   // goes. Its votes are kept, and lead its client back if the flow had not ended after all.
-  void drop_those_that_may_be_over(Time beaten_at) {
+  // No copy of the table has been in use since `last_run`.
+  void drop_those_that_may_be_over(Time beaten_at, Time last_run) {
     const Time in_use_at = std::max(beaten_at, last_renewal());
     for (Hold& hold : table_.records()) {
-      if (hold.id == HoldId::kNone || hold.flow.is_tcp() || !may_be_over(hold, in_use_at)) continue;
+      if (hold.id == HoldId::kNone || hold.flow.is_tcp() || !may_be_over(hold, in_use_at, last_run)) continue;
       table_.index_all();
       table_.erase(node_.hasher.key(hold.flow), hold);
     }
@@ -84,11 +85,11 @@ class EndedFlows {
     return Time{kept_until} - kUdpIdle - 1s;
   }
 
-  bool may_be_over(const Hold& hold, Time in_use_at) const {
+  bool may_be_over(const Hold& hold, Time in_use_at, Time last_run) const {
     if (to_seconds(node_.now()) > hold.keep_until) return true;
     const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, hold.flow);
     const Time closed_by = hold.is_at_closed_port() ? Time{hold.udp_closes_at} : Time::max();
-    return timeout && node_.now() >= std::min(closed_by, in_use_at + kLinger) + *timeout;
+    return timeout && std::min(node_.now(), last_run) >= std::min(closed_by, in_use_at + kLinger) + *timeout;
   }
 
   void tell(Hold& hold) {

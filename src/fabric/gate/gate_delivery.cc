@@ -1,6 +1,7 @@
 #include "fabric/gate/gate_delivery.h"
 
 #include "fabric/base/numbers.h"
+#include "fabric/gate/unseen_handshakes.h"
 #include "fabric/placement/named_servers.h"
 #include "packet/fragment.h"
 #include "packet/offload.h"
@@ -102,13 +103,11 @@ void GateDelivery::open_as_answered(Hold& hold, Time at) {
   follow_client(hold.via, hold, parse_packet(bytes, Direction::kToServer), at);
 }
 
-// The news has gone with an earlier agent. A server's bare ACK shows nothing, since a half-open socket sends
-// those too.
+// See unseen_handshakes.h.
 void GateDelivery::catch_up_if_opened(Hold& hold, const Packet& packet, Direction direction) {
   if (packet.kind != PacketKind::kTcp || !packet.has(tcp::kAck) || packet.has(tcp::kSyn | tcp::kRst)) return;
-  if (direction == Direction::kToServer
-          ? !hold.may_have_opened(packet.seq, packet.ack)
-          : is_bare_ack(packet) || !hold.may_have_opened(packet.ack, packet.seq))
+  if (direction == Direction::kToServer ? !hold.may_have_opened(packet.seq, packet.ack)
+                                        : !hold.may_have_opened(packet.ack, packet.seq))
     return;
   open_as_answered(hold, node_.now());
   hold.lagging = true;
@@ -217,7 +216,7 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
   const bool was_open = hold != nullptr && hold->open();
   const bool was_asked = was_open && tcp_.lost_resets.answers_question(*hold, packet);
   if (hold != nullptr) {
-    if (!follow_server(*hold, reply)) return node_.counters.add(Counter::kDropCutOff);
+    if (!follow_server(*hold, reply)) return;
     if (tcp_.lost_resets.keeps_reset(*hold, packet, was_asked)) return;
     meter_.count<Direction::kToClient>(hold->backend, packet);
   } else if (reply.kind == PacketKind::kUdp && ports_.is_for_former_player(reply.flow)) {
@@ -242,16 +241,26 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
 bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   // A datagram changes only times, and its slot knows of the replies that are still to come.
   HoldGuard guard(lent_, hold, reply.kind == PacketKind::kUdp ? HoldGuard::kShared : HoldGuard::kAlone);
-  if (hold.lagging) catch_up_if_opened(hold, reply, Direction::kToClient);
+  if (hold.lagging) {
+    const Seconds now = to_seconds(node_.now());
+    if (unseen_handshakes::is_kept_from_client(hold, reply, now)) return false;
+    if (!unseen_handshakes::proves_nothing(hold, reply, now))
+      catch_up_if_opened(hold, reply, Direction::kToClient);
+  }
   tcp_.deaf_servers.on_server_packet(hold, reply);
   tcp_.receipts.on_server_packet(hold, reply);
-  if (tcp_.brake.holds_back(hold, reply)) return false;
+  if (tcp_.brake.holds_back(hold, reply)) {
+    node_.counters.add(Counter::kDropCutOff);
+    return false;
+  }
   const bool was_open = hold.open();
   const bool may_change_isns = reply.has(tcp::kSyn);
   const Isns before = may_change_isns ? hold.isns() : Isns{};
   tcp_.unanswered_syns.on_server_packet(hold, reply);
   const uint32_t acked = hold.client_acked;
+  const bool stays_lagging = hold.lagging && replies_may_be_old_;
   hold.on_server_packet(reply, to_seconds(node_.now()));
+  hold.lagging |= stays_lagging;
   if (hold.client_acked != acked) hold.count_acks(1, node_.now());
   if (may_change_isns) tcp_.handshakes.on_syn_ack(hold, reply);
   if (may_change_isns && hold.isns() != before) homes_.announce(hold);

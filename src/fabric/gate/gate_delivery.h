@@ -21,6 +21,7 @@ class GateDelivery {
   void on_tunnelled(Bytes datagram);
   void on_ports_used(Peer& from, const msg::PortsUsed& used);
   void on_server_packet(MutableBytes bytes);
+  void set_replies_may_be_old(bool may_be) { replies_may_be_old_ = may_be; }
   void on_news(const HoldNews& news);
   // True if the packet names another server than the hold's. Its client has been refused then.
   bool turns_away_stranger(const Hold& hold, const Packet& packet);
@@ -57,6 +58,7 @@ class GateDelivery {
   DeliveredNames delivered_{node_};
   TrafficMeter meter_{node_, lent_.in_use() ? ports_.kernel_holds()->traffic : nullptr};
   std::vector<uint8_t> mended_;
+  bool replies_may_be_old_ = false;
   IpAddress stranger_;  // Who is getting the fragments of a datagram that has no hold.
 };
 

@@ -2,6 +2,7 @@
 
 #include "fabric/base/invariant.h"
 #include "fabric/cluster/affinity.h"
+#include "fabric/gate/unseen_handshakes.h"
 
 namespace ff {
 namespace {
@@ -157,6 +158,10 @@ void GateExpiry::tell_if_half_open(const Hold& hold, Seconds now) {
   const size_t record = table_.record_of(hold);
   // An earlier agent's kernel may have opened it, and then one lost probe must not let it lapse.
   const bool is_in_doubt = hold.lagging && now < hold.last_syn_at() + 3 * kHandshakeTakes;
+  if (unseen_handshakes::is_in_doubt(hold) &&
+      ((is_in_doubt && hold.one_isn) || unseen_handshakes::is_overdue(hold, now)) &&
+      half_open_notices_.take(node_.now()))
+    tcp_.ends.prompt_server(hold);
   if (is_so && (!is_half_open_[record] || is_in_doubt)) {
     if (!half_open_notices_.take(node_.now())) return;
     // A server that keeps only a SYN cookie never asks again for an ACK that was lost.

@@ -209,6 +209,8 @@ struct Hold {
   // SYN cookie, and a server whose close has passed unseen would open the connection again.
   Segment question_for_server() const {
     constexpr uint32_t kCookiesReach = 8;
+    if (is_first_answered())
+      return {.seq = attempt_isn - kCookiesReach, .ack = attempt_server_isn + 1, .flags = tcp::kAck};
     const bool fits_cookie =
         lagging && server_acked == attempt_server_isn + 1 && client_acked - isn <= kCookiesReach;
     return {
