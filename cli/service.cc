@@ -1,4 +1,5 @@
 // `service`: change and show the fabric's services.
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "commands.h"
@@ -12,16 +13,30 @@ struct ApplyChoices {
   double timeout_s = 20;
   bool is_dry_run = false;
   std::set<std::string> only;
+  std::vector<std::string> renames;
 };
+
+Renames read_renames(const std::vector<std::string>& texts) {
+  Renames renames;
+  for (const std::string& text : texts) {
+    const std::pair<std::string, std::string> names = absl::StrSplit(text, absl::MaxSplits('=', 1));
+    if (!is_plain_name(names.first) || !is_plain_name(names.second) || !renames.insert(names).second)
+      throw InputError(fmt::format("--rename: expected OLD=NEW, once for each service, found {:?}", text));
+  }
+  return renames;
+}
 
 void apply_file(Session& session, const ApplyChoices& choices) {
   const std::string& path = session.options.target;
   const AppliedServices done =
       apply_services(session.config, read_service_file(read_small_file(path), path),
                      {session.options.force, std::chrono::ceil<Duration>(choices.timeout_s * 1s),
-                      choices.is_dry_run, choices.only});
-  nlohmann::json facts{
-      {"added", done.added}, {"changed", done.changed}, {"removed", done.removed}, {"renamed", done.renamed}};
+                      choices.is_dry_run, choices.only, read_renames(choices.renames)});
+  nlohmann::json facts{{"added", done.added},
+                       {"changed", done.changed},
+                       {"removed", done.removed},
+                       {"renamed", done.renamed},
+                       {"token_names", done.token_names}};
   std::string text = done.summary();
   if (choices.is_dry_run) {
     text =
@@ -36,6 +51,11 @@ void apply_file(Session& session, const ApplyChoices& choices) {
   session.confirm(done.version);
   if (text.empty()) text = "the fabric has these services already";
   if (!done.all_nodes_have_them) text += "; some node has yet to read them from etcd";
+  for (const auto& [name, token_name] : done.token_names)
+    text += fmt::format(
+        "\nAn earlier service had the name {}, and its tokens are not this one's. Make new ones with `key "
+        "token --claim --service {}`.",
+        name, token_name);
   facts["all_nodes"] = done.all_nodes_have_them;
   session.report(text, facts);
   session.trim_log();
@@ -53,13 +73,15 @@ void show_services(Session& session) {
     const std::string& table = record.in_force.tables[id];
     if (table.empty()) continue;
     tables.push_back("[[service]]\n" + table);
-    rows.push_back({{"number", id}, {"name", record.in_force.services[id].name}, {"table", table}});
+    const Service& service = record.in_force.services[id];
+    rows.push_back(
+        {{"number", id}, {"name", service.name}, {"table", table}, {"token_names", token_names_of(service)}});
   }
   session.report(fmt::to_string(fmt::join(tables, "\n")), {{"services", rows}});
 }
 
 void update_services(Session& session) {
-  const std::set<std::string> changed = session.operations.update_services();
+  const std::set<std::string> changed = session.operations.update_services(session.options.force);
   session.report(changed.empty() ? "the fabric has these services already"
                                  : fmt::format("recorded {}; now give every node the same and restart it",
                                                fmt::join(changed, ", ")),
@@ -81,13 +103,17 @@ void add_service_commands(CLI::App& app) {
       ->add_option("--only", choices->only, "Leave all services but this one as they are. It may be repeated")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  apply->add_option("--rename", choices->renames, "The file's NEW is the service OLD. It may be repeated")
+      ->type_name("OLD=NEW")
+      ->allow_extra_args(false);
   apply->add_option("--timeout", choices->timeout_s, "Seconds to wait for the nodes at each step")
       ->check(CLI::Range(0.0, 3600.0))
       ->capture_default_str();
   add_operator_command(group, "show", "Print the applied services, as a file for `service apply`",
                        show_services);
   add_operator_command(group, "update", "Make a node file's services the ones that every node must have",
-                       update_services);
+                       update_services)
+      .forceable();
 }
 
 }  // namespace ff::cli

@@ -9,6 +9,7 @@
 #include "control/operate/starter.h"
 #include "control/registry/rebuild.h"
 #include "control/services/node_services.h"
+#include "control/services/token_names.h"
 #include "operator_session.h"
 
 namespace ff::cli {
@@ -227,7 +228,7 @@ void add_key(CLI::App& app) {
       token->add_option("--service", "With --claim: the one that is good only for this service")
           ->type_name("NAME")
           ->needs("--claim")
-          ->check([](const std::string& text) { return is_plain_name(text) ? "" : "not a name"; });
+          ->check([](const std::string& text) { return is_token_name(text) ? "" : "not a name"; });
   token->callback([path, change, claim, owner, service] {
     const ClusterKey own = read_key_file(*path).cluster.front();
     if (*service)

@@ -90,6 +90,14 @@ ClaimRequest for_backend(ClaimRequest read, const Config& config, size_t positio
   return read;
 }
 
+std::string limit_of_token(const std::string& token_name, const std::vector<Service>& services) {
+  const std::optional<ServiceId> namesake = find_named(services, token_name);
+  if (!namesake || std::ranges::count(token_names_of(services[*namesake]), token_name) > 0)
+    return "this token is good only for the service " + token_name;
+  return fmt::format("this token is an earlier service's; today's {} needs `key token --claim --service {}`",
+                     token_name, token_names_of(services[*namesake]).back());
+}
+
 ClaimRequest for_its_backend(const ClaimRequest& read, const Config& config, const AdminRequest& request,
                              const std::string& name, std::optional<PortRange> range, const IsHeld& is_held) {
   const bool is_any = !range;
@@ -103,7 +111,7 @@ ClaimRequest for_its_backend(const ClaimRequest& read, const Config& config, con
   };
   const auto fitting = std::ranges::count_if(config.backends, fits);
   if (fitting == 0 && std::ranges::any_of(config.backends, serves))
-    throw Forbidden(fmt::format("this token is good only for the service {}", request.only_service));
+    throw Forbidden(limit_of_token(request.only_service, config.settings.services));
   require(!is_any || fitting > 0, R"(ports: "any" needs a backend whose service has placement = "claimed")");
   require(!is_any || !read.claimant.owner.empty(),
           R"(ports: "any" needs an owner, by which it is found again)");

@@ -44,6 +44,13 @@ std::optional<ServiceId> find_named(const std::vector<Service>& services, const 
   return removed;
 }
 
+std::vector<std::string> token_names_of(const Service& service) {
+  if (!service.token_names.empty()) return service.token_names;
+  std::vector<std::string> names = service.former_names;
+  names.push_back(service.name);
+  return names;
+}
+
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow) {
   for (size_t id = 0; id < services.size(); ++id) {
     if (serves(services[id], flow)) return static_cast<ServiceId>(id);

@@ -61,6 +61,8 @@ struct Service {
   IdPlace id_place{};
   // Oldest first. Backends, blocks and pods that name one of them mean this service.
   std::vector<std::string> former_names{};
+  // Empty unless they differ from its names. See token_names_of.
+  std::vector<std::string> token_names{};
 
   bool operator==(const Service&) const = default;
 };
@@ -70,6 +72,9 @@ bool has_port(const Service& service, uint16_t port);
 bool overlap(const Service& a, const Service& b);
 // By its name or a former one. A service in force goes before one that was removed.
 std::optional<ServiceId> find_named(const std::vector<Service>& services, const std::string& name);
+// What its tokens begin with, the newest last. No other service ever has one of these, so a name that is used
+// again gets a number, as in "racer@2".
+std::vector<std::string> token_names_of(const Service& service);
 std::optional<ServiceId> find_service(const std::vector<Service>& services, const Flow& flow);
 std::optional<Duration> udp_timeout_of(const std::vector<Service>& services, const Flow& flow);
 // Some service has UDP and no `udp_timeout`, so its flows outlast their host for as long as they may be idle.

@@ -30,10 +30,10 @@ ServiceHarms::Effects ServiceHarms::effects_on(ServiceId id) const {
   const Service next = id < after_->size() ? (*after_)[id] : Service{};
   // A new field does not compile until it is named here. Say below what its change may harm.
   const auto& [name, addresses, protocols, ports, udp_goodbye, udp_timeout, grace, placement, affinity,
-               limits, id_place, former_names] = next;
+               limits, id_place, former_names, token_names] = next;
   // These harm nothing. `udp_goodbye` is for flows that have ended, and `affinity` for new ones. `grace` and
   // `limits` are meant for open flows too. ServiceChange::former_udp_timeout covers a shorter `udp_timeout`,
-  // and the hosts' SourceRules another order of `addresses`.
+  // and the hosts' SourceRules another order of `addresses`. `token_names` only grow.
   Effects effects;
   effects.narrows = !covers({.addresses = addresses, .protocols = protocols, .ports = ports}, was);
   effects.misreads_datagrams = misreads(was.id_place, id_place);

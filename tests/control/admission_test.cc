@@ -220,7 +220,8 @@ TEST_F(AdmissionTest, ANewServiceCanBeCorrectedAndLeftOutUntilAHostHasIt) {
   EXPECT_THAT(Operator(forwarder()).update_services(), ElementsAre("chat"));
   EXPECT_THAT(record().services, ElementsAre("game"));
 
-  update("chat");
+  Operator(parse(with_service(forwarder_file(cluster.urls()), "chat")))
+      .update_services(/*may_revive_tokens=*/true);
   const std::string host = replaced(replaced(agent_file(cluster.urls()), "\"b0\"", "'b0'\nservice = 'game'"),
                                     "\"b1\"", "'b1'\nservice = 'chat'");
   Node(parse(with_service(host, "chat"))).join();
@@ -237,7 +238,9 @@ TEST_F(AdmissionTest, ARemovedServiceIsNotAddedBackByAForwarderWithAnOldFile) {
   EXPECT_THAT(Node(old).refusal(), HasSubstr("service update"));
   EXPECT_THAT(record().services, ElementsAre("game"));
 
-  EXPECT_THAT(Operator(old).update_services(), ElementsAre("chat"));
+  EXPECT_THAT([&] { Operator(old).update_services(); },
+              testing::ThrowsMessage<Refused>(HasSubstr("its tokens")));
+  EXPECT_THAT(Operator(old).update_services(/*may_revive_tokens=*/true), ElementsAre("chat"));
   Node(old).join();
   EXPECT_THAT(record().removed_services, ElementsAre());
 }

@@ -5,6 +5,7 @@
 #include "control/operate/claim_list.h"
 #include "control/services/apply.h"
 #include "control/services/local_backends.h"
+#include "control/services/token_names.h"
 #include "fabric/placement/backends.h"
 #include "tests/control/registry_fixture.h"
 
@@ -98,7 +99,7 @@ TEST(ServiceNumbers, StayWithTheirNames) {
 TEST(ServiceNumbers, StayThroughARename) {
   ServiceList list = services_named({"game", "chat"});
   for (const char* name : {"arena", "cup", "game"}) {
-    list = numbered(services_named({name, "chat"}), list.services, 0);
+    list = numbered(services_named({name, "chat"}), list.services, 0, {{list.services[0].name, name}});
     EXPECT_THAT(names_in(list), ElementsAre(name, "chat"));
     EXPECT_EQ(find_named(list.services, "arena"), 0);
   }
@@ -113,6 +114,29 @@ TEST(ServiceNumbers, StayThroughARename) {
   ServiceList merged = services_named({"both"});
   merged.services[0].ports = {{1, 2}};
   EXPECT_THAT(names_in(numbered(merged, list.services, 0)), ElementsAre("-game", "-chat", "both"));
+}
+
+TEST(TokenNames, StayWithOneServiceAndGoToNoOther) {
+  ServiceRecord record;
+  const auto apply = [&](const std::vector<std::string>& names, const Renames& renames = {}) {
+    ServiceList next = numbered(services_named(names), record.in_force.services, 0, renames);
+    name_tokens(next.services, record.in_force.services, record.spent_token_names);
+    record.in_force = next;
+    record = decode_services({"key", encode(record), EtcdRevision{1}});
+    return token_names_of(record.in_force.services.at(find_named(next.services, names[0]).value()));
+  };
+  EXPECT_THAT(apply({"racer"}), ElementsAre("racer"));
+  EXPECT_THAT(apply({"poker"}), ElementsAre("poker"));
+  EXPECT_THAT(apply({"racer"}), ElementsAre("racer@2"));
+  EXPECT_THAT(apply({"rally"}, {{"racer", "rally"}}), ElementsAre("racer@2", "rally"));
+  EXPECT_THAT(apply({"racer", "rally"}), ElementsAre("racer@3"));
+  EXPECT_THAT(apply({"rally"}), ElementsAre("racer@2", "rally"));
+  // Nor once the lists have forgotten them, and their numbers have gone to others.
+  for (size_t count = 0; count < 2 * kMaxServices; ++count) {
+    apply({fmt::format("s{}", count)});
+    if (count == kMaxServices) record.in_force = {};
+  }
+  EXPECT_THAT(apply({"poker"}), ElementsAre("poker@2"));
 }
 
 TEST(ServiceNumbers, AreGivenAgainOnlyWhenNoneIsLeftAndNothingUsesThem) {
@@ -205,8 +229,9 @@ TEST(BackendsOfServices, AClaimIsRenewedWithATargetOfAFamilyThatHasGone) {
 
 TEST(BackendsOfServices, OneOfTheNewNameTakesNoPlayersFromAnotherTarget) {
   const Scratch folder;
-  const ServiceRecord renamed{.in_force =
-                                  numbered(services_named({"arena"}), services_named({"game"}).services, 0)};
+  const ServiceRecord renamed{
+      .in_force =
+          numbered(services_named({"arena"}), services_named({"game"}).services, 0, {{"game", "arena"}})};
   Config running =
       with_services(parse_config(agent_file({"http://127.0.0.1:1"}), folder / "node.toml"), renamed);
   running.backends[0].targets = {Endpoint::parse("172.17.0.2:7000").value()};
@@ -215,7 +240,8 @@ TEST(BackendsOfServices, OneOfTheNewNameTakesNoPlayersFromAnotherTarget) {
   next = with_services(next, renamed);
   EXPECT_TRUE(next.backends[0].is_superseded);
   EXPECT_NO_THROW(check_reload(running, next));
-  const ServiceRecord back{.in_force = numbered(services_named({"game"}), renamed.in_force.services, 0)};
+  const ServiceRecord back{
+      .in_force = numbered(services_named({"game"}), renamed.in_force.services, 0, {{"arena", "game"}})};
   EXPECT_FALSE(with_services(next, back).backends.back().is_superseded);
   ++next.backends.back().targets[0].port;
   EXPECT_THAT([&] { check_reload(running, next); }, ThrowsMessage<InputError>(HasSubstr("drain it")));

@@ -28,7 +28,9 @@ def test_a_rename_keeps_backends_claims_and_blocks(fabric: Fabric) -> None:
     claim = "/claim?ports=7777&owner=first&ttl_s=0"
     assert fabric.post(AGENT, claim) == 200
     fabric.run("block", "add", "10.0.0.0/8", "--service", "game")
-    said = apply(fabric, fabric.file("west-forwarder").read_text().replace('"game"', '"arena"'))
+    said = apply(
+        fabric, fabric.file("west-forwarder").read_text().replace('"game"', '"arena"'), "--rename=game=arena"
+    )
     assert "renamed game to arena" in said
     assert fabric.play(1000) == ("west", 0)
     assert [block["service"] for block in fabric.ask("block", "list")] == ["arena"]

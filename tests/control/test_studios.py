@@ -91,13 +91,42 @@ def test_a_services_token_touches_no_other_service(shared: Fabric, monkeypatch: 
     assert json.loads(post(fabric, one_match, "/claim?ports=any&owner=m")[1])["port"] in range(21000, 22000)
     assert post(fabric, one_match, "/claim?ports=any&owner=n")[0] == 401
 
-    assert "renamed a to arena" in apply(fabric, table("arena", "20000-20999") + B)
+    assert "renamed a to arena" in apply(fabric, table("arena", "20000-20999") + B, "--rename", "a=arena")
     fabric.restart(EAST)
     fabric.kill("central-forwarder", "central-agent")
     eventually(lambda: fabric.status(EAST)["ready"])
     slips_are_harmless(of_b)
     assert json.loads(post(fabric, of_a, "/claim?ports=any&owner=final&ttl_s=0")[1])["port"] == port
     assert post(fabric, of_a, f"/release?ports={port}&owner=final")[0] == 200
+
+
+def test_a_token_ends_with_its_service(shared: Fabric) -> None:
+    fabric = shared
+    old, heir = token_for(fabric, "--service", "a"), table("poker", "20000-20999") + B
+
+    def only_its_own_token_rules(name: str) -> None:
+        own, match = token_for(fabric, "--service", name), "ports=20000&owner=m"
+        eventually(lambda: post(fabric, own, f"/claim?{match}")[0] == 200)
+        for path in (f"/release?{match}", f"/claim?{match}", "/claim?ports=any&owner=n"):
+            assert post(fabric, old, path)[0] == 403
+        assert post(fabric, own, f"/release?{match}")[0] == 200
+
+    for options in ((), ("--force",), ("--dry-run",)):
+        assert "add `--rename a=poker`" in apply(fabric, heir, *options, status=1)
+    for bad in ("a", "x=poker", "a=x", "b=poker", "a=b"):
+        assert "--rename" in apply(fabric, heir, "--rename", bad, status=2)
+    fabric.run("backend", "drain", "east/host0/a", "--force")
+    assert apply(fabric, heir) == "added poker; removed a\n"
+    on(fabric, EAST, "backend", "add", "poker", "--service", "poker")
+    only_its_own_token_rules("poker")
+
+    apply(fabric, B, "--force")
+    assert "--service a@2`" in apply(fabric, A + B)
+    fabric.run("backend", "undrain", "east/host0/a")
+    fabric.restart(EAST)
+    eventually(lambda: fabric.status(EAST)["ready"])
+    only_its_own_token_rules("a@2")
+    assert "--service a@2`" in post(fabric, old, "/claim?ports=20000")[1]
 
 
 def test_only_leaves_the_other_services_as_they_are(shared: Fabric) -> None:

@@ -276,7 +276,9 @@ def studios(lab: MeetingLab, dice: random.Random) -> None:
     time.sleep(CALM_S)
     strike(lab, "agent_restart", site=owner, backend=0)
     try_tokens("after a restart")
-    lab.apply("a rename", game + lab.service("rally", [7200], 'placement = "claimed"'))
+    lab.apply(
+        "a rename", game + lab.service("rally", [7200], 'placement = "claimed"'), "--rename=racer=rally"
+    )
     try_tokens("of the old name")
     try_tokens("of the new name", "rally")
     strike(lab, "site_isolate", site=rival, for_ms=600)

@@ -204,8 +204,9 @@ def test_a_renamed_services_new_backend_gets_no_flow_of_the_old_ones_target(
 
         text = file.read_text().replace("[[backend]]\n", f'[[backend]]\ntarget = "{address}:7199"\n')
         reload(text)
-        for name in (tomllib.loads(text)["service"][0]["name"], "arena"):
-            apply(lab, service(name, [lab.vips[AF_INET]], CHAT_PORT))
+        game = tomllib.loads(text)["service"][0]["name"]
+        apply(lab, service(game, [lab.vips[AF_INET]], CHAT_PORT))
+        apply(lab, service("arena", [lab.vips[AF_INET]], CHAT_PORT), f"--rename={game}=arena")
         server.bind(("", 7199))
         with lab.connect(AF_INET, SOCK_DGRAM, port=CHAT_PORT) as player:
             player.send(b"join")

@@ -18,10 +18,8 @@ struct AdminRequest {
   std::string only_service{};  // Its token is good for no other.
 
   bool is_about_claims() const { return post && (path == "/claim" || path == "/release"); }
-  // A renamed service keeps its tokens, as it does its claims.
   bool may_touch(const Service& service) const {
-    return only_service.empty() || service.name == only_service ||
-           std::ranges::count(service.former_names, only_service) > 0;
+    return only_service.empty() || std::ranges::count(token_names_of(service), only_service) > 0;
   }
 };
 

@@ -33,7 +33,7 @@ struct FabricRecord {
   std::vector<KeyNames> keys;  // Its key file, and any that nodes have reloaded since.
   // With history_lost: the node had proof. The marks of 0.3.0 may be false.
   bool loss_was_seen = false;
-  // The latest that `service update` has removed or renamed. Only it can add them again.
+  // Those that `service update` has removed or renamed. No node can add them again.
   std::vector<std::string> removed_services{};
   bool is_mapped = false;
 

@@ -61,7 +61,7 @@ class Operator {
   void retire(const ForwarderRecord& forwarder);
 
   // Makes the configuration's services the fabric's. Returns the names of those that changed.
-  std::set<std::string> update_services();
+  std::set<std::string> update_services(bool may_revive_tokens = false);
 
   struct Fabric {
     Mirror mirror;

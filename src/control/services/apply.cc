@@ -7,6 +7,7 @@
 
 #include "control/operate/change_log.h"
 #include "control/registry/mirror.h"
+#include "control/services/token_names.h"
 #include "fabric/base/timing.h"
 #include "io/clock.h"
 #include "membership/service_harms.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr Duration kCommandsEtcdPatience = 5s;
 constexpr Duration kBetweenLooks = 50ms;
 // The record has two lists, and must fit a node's copy and one request to etcd.
+constexpr size_t kMostRecordBytes = kMaxFileBytes - 256;
 constexpr size_t kMostListBytes = kMaxFileBytes / 2 - 4096;
 
 bool is_multicast_or_link_local(const IpAddress& address) {
@@ -83,11 +85,15 @@ AppliedServices compare(Earlier earlier, const ServiceList& wanted, const Servic
   AppliedServices result;
   for (const Service& service : wanted.services) {
     auto before = earlier.terms.extract(service.name);
+    const bool is_new_name = before.empty();
     const Service& stored = next.services[find_named(next.services, service.name).value_or(0)];
     if (before.empty() && !stored.former_names.empty()) {
       before = earlier.terms.extract(stored.former_names.back());
       if (!before.empty()) result.renamed[before.key()] = service.name;
     }
+    if (const std::string name = token_names_of(stored).back();
+        is_new_name && name.starts_with(service.name + '@'))
+      result.token_names[service.name] = name;
     if (before.empty()) result.added.push_back(service.name);
     if (!before.empty() && before.mapped() != terms_of(service)) result.changed.push_back(service.name);
   }
@@ -95,20 +101,67 @@ AppliedServices compare(Earlier earlier, const ServiceList& wanted, const Servic
   return result;
 }
 
-// The number of the service in force that `service` continues: under its name, or else under a new one. A
-// new name must have all of a service that is left out, and no part of any other. A removed
-// service's name brings that one back, since hosts may still have its backends.
-std::optional<size_t> continued_by(const Service& service, const ServiceList& wanted,
-                                   const std::vector<Service>& before) {
-  std::vector<size_t> met;
-  for (size_t id = 0; id < before.size(); ++id) {
-    if (before[id].name == service.name && !before[id].addresses.empty()) return id;
-    if (overlap(before[id], service)) met.push_back(id);
+std::optional<size_t> number_in_force(const std::vector<Service>& services, const std::string& name) {
+  for (size_t id = 0; id < services.size(); ++id) {
+    if (services[id].name == name && !services[id].addresses.empty()) return id;
   }
-  const bool is_renamed = met.size() == 1 && find_named(before, service.name).value_or(met[0]) == met[0] &&
-                          covers(service, before[met[0]]) &&
-                          !find_named(wanted.services, before[met[0]].name);
-  return is_renamed ? std::optional(met[0]) : std::nullopt;
+  return std::nullopt;
+}
+
+// The number of the service in force that `name` continues.
+std::optional<size_t> continued_by(const std::string& name, const std::vector<Service>& before,
+                                   const Renames& renames) {
+  if (const std::optional<size_t> same = number_in_force(before, name)) return same;
+  const auto rename = std::ranges::find(renames, name, &Renames::value_type::second);
+  return rename == renames.end() ? std::nullopt : number_in_force(before, rename->first);
+}
+
+// One that has been done already passes. A closed game's name is no new one, since hosts may still have its
+// backends.
+void require_sound(const Renames& renames, const ServiceList& wanted, const std::vector<Service>& before) {
+  for (const auto& [from, to] : renames) {
+    const auto require = [&](bool holds, std::string_view otherwise) {
+      if (!holds) throw InputError(fmt::format("--rename {}={}: {}", from, to, otherwise));
+    };
+    const std::optional<size_t> old = find_named(before, from);
+    require(old && (old == number_in_force(before, from) || old == number_in_force(before, to)),
+            "the fabric has no service of the old name");
+    require(find_named(wanted.services, to) && !find_named(wanted.services, from),
+            "the file must have the new name, and not the old");
+    require(find_named(before, to).value_or(*old) == *old &&
+                std::ranges::count(renames, to, &Renames::value_type::second) == 1,
+            "another service has, or had, the new name");
+  }
+}
+
+bool has_undrained_backend(const Membership& membership, size_t service) {
+  return std::ranges::any_of(membership.sites, [&](const SiteMembers& site) {
+    return std::ranges::any_of(*site.hosts, [&](const HostRecord& host) {
+      return std::ranges::any_of(host.backends, [&](const BackendRecord& backend) {
+        return backend.service == service && !backend.draining && !backend.is_former;
+      });
+    });
+  });
+}
+
+// A new name in a service's place may be that game's or another's. A wrong guess would close the game, or
+// give its backends and tokens the other's players. The operator has said which by a rename, or by a drain.
+void require_no_unclear_heir(const std::vector<Service>& before, const std::vector<Service>& after,
+                             const Membership& membership) {
+  for (size_t gone = 0; gone < before.size(); ++gone) {
+    if (before[gone].addresses.empty() || !after[gone].addresses.empty()) continue;
+    for (const Service& heir : after) {
+      if (find_named(before, heir.name).value_or(gone) != gone || !covers(heir, before[gone]) ||
+          std::ranges::count_if(before, std::bind_front(overlap, heir)) > 1 ||
+          !has_undrained_backend(membership, gone))
+        continue;
+      throw Refused(
+          fmt::format("refused: {1} would take the place of {0}. If it is the same game, add `--rename "
+                      "{0}={1}`. If it is "
+                      "another, drain the backends of {0} first",
+                      before[gone].name, heir.name));
+    }
+  }
 }
 
 // Half of a rename would take another's ports, or close a game.
@@ -168,8 +221,12 @@ class Application {
     require_free_addresses(wanted, *membership, config_.etcd);
     const Earlier earlier = earlier_services(fabric, stored.find(keys_.services()));
     const bool may_run_out = earlier.services.size() + wanted.services.size() > kMaxServices;
-    const ServiceList next =
-        numbered(wanted, earlier.services, may_run_out ? in_use(*membership, earlier) : 0);
+    require_sound(options_.renames, wanted, earlier.services);
+    ServiceList next =
+        numbered(wanted, earlier.services, may_run_out ? in_use(*membership, earlier) : 0, options_.renames);
+    require_no_unclear_heir(earlier.services, next.services, *membership);
+    record_.spent_token_names.insert(fabric.removed_services.begin(), fabric.removed_services.end());
+    name_tokens(next.services, earlier.services, record_.spent_token_names);
     AppliedServices result = compare(earlier, wanted, next);
 
     if (next.services != record_.in_force.services) {
@@ -220,6 +277,9 @@ class Application {
     const std::string key = keys_.services();
     randombytes_buf(&record_.nonce, sizeof record_.nonce);
     const std::string value = encode(record_);
+    if (value.size() > kMostRecordBytes)
+      throw Refused(
+          fmt::format("refused: the services would take more than {} bytes in etcd", kMostRecordBytes));
     const etcd::Entry after =
         store_.client().run(txn.if_modified_at(key, record_.version).put(key, value).read(key)).find(key);
     if (after.modified == record_.version) return false;
@@ -357,16 +417,18 @@ ServiceList read_service_file(std::string_view text, const std::string& name) {
   return list;
 }
 
-ServiceList numbered(const ServiceList& wanted, const std::vector<Service>& before, uint64_t in_use) {
+ServiceList numbered(const ServiceList& wanted, const std::vector<Service>& before, uint64_t in_use,
+                     const Renames& renames) {
   ServiceList next{.services = {}, .tables = std::vector<std::string>(before.size())};
   for (const Service& old : before) {
-    in_use |= uint64_t{find_named(wanted.services, old.name).has_value()} << next.services.size();
+    in_use |= uint64_t{find_named(wanted.services, old.name) || renames.contains(old.name)}
+              << next.services.size();
     next.services.push_back({.name = old.name, .former_names = old.former_names});
   }
   for (size_t at = 0; at < wanted.services.size(); ++at) {
     Service service = wanted.services[at];
     const size_t own =
-        continued_by(service, wanted, before)
+        continued_by(service.name, before, renames)
             .value_or(std::ranges::find(before, service.name, &Service::name) - before.begin());
     size_t id = own < before.size() ? own : next.services.size();
     if (id == kMaxServices) id = static_cast<size_t>(std::countr_one(in_use));

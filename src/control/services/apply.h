@@ -9,23 +9,28 @@ namespace ff {
 // The [[service]] tables of a file that has nothing else, or of a node's file. Throws InputError.
 ServiceList read_service_file(std::string_view text, const std::string& name);
 
+using Renames = std::map<std::string, std::string>;  // The new names, by the old.
+
 // `wanted` under the numbers that it has in `before`. A renamed service keeps its number, and so its claims.
 // A new one gets a new number, or, once there is none, that of a removed service with no bit in `in_use`.
 // Throws Refused if there is no such number either.
-ServiceList numbered(const ServiceList& wanted, const std::vector<Service>& before, uint64_t in_use);
+ServiceList numbered(const ServiceList& wanted, const std::vector<Service>& before, uint64_t in_use,
+                     const Renames& renames = {});
 
 struct ApplyOptions {
   bool force = false;
   Duration patience{};           // For each of the nodes' answers.
   bool is_dry_run = false;       // It writes nothing, and so asks no host.
   std::set<std::string> only{};  // If it has names, all other services stay as they are.
+  Renames renames{};
 };
 
 struct AppliedServices {
   std::vector<std::string> added;
   std::vector<std::string> changed;
   std::vector<std::string> removed;
-  std::map<std::string, std::string> renamed;  // The new names, by the old.
+  Renames renamed;
+  std::map<std::string, std::string> token_names;  // Of the added or renamed, where that is not their name.
   bool all_nodes_have_them = false;
   bool may_end_connections = false;  // After a dry run: the hosts would have to be asked.
   EtcdRevision version = EtcdRevision::kNone;

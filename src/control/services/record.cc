@@ -1,5 +1,6 @@
 #include "control/services/record.h"
 
+#include "control/services/token_names.h"
 #include "fabric/base/timing.h"
 
 namespace ff {
@@ -13,6 +14,7 @@ json rows_of(const ServiceList& list) {
     const Service& service = list.services[id];
     rows.push_back({{"name", service.name}, {"table", list.tables[id]}});
     if (!service.former_names.empty()) rows.back()["former_names"] = service.former_names;
+    if (!service.token_names.empty()) rows.back()["token_names"] = service.token_names;
   }
   return rows;
 }
@@ -33,6 +35,8 @@ ServiceList read_service_list(const json& rows, bool reads_tables = true) {
     }
     service.former_names = row.value("former_names", std::vector<std::string>());
     stored::require(std::ranges::all_of(service.former_names, is_plain_name), "a bad name");
+    service.token_names = row.value("token_names", std::vector<std::string>());
+    stored::require(std::ranges::all_of(service.token_names, is_token_name), "a bad name");
   }
   return list;
 }
@@ -44,7 +48,8 @@ std::string encode(const ServiceRecord& record) {
                             {"proposed", rows_of(record.proposed)},
                             {"step", record.step},
                             {"former_udp_timeout_ms", record.former_udp_timeout / 1ms},
-                            {"nonce", record.nonce}})
+                            {"nonce", record.nonce},
+                            {"spent_token_names", record.spent_token_names}})
       .dump();
 }
 
@@ -57,7 +62,8 @@ ServiceRecord decode_services(const etcd::Entry& entry, Proposal proposal) {
                          read_service_list(value.at("proposed"), proposal == Proposal::kWhole),
                          static_cast<ProposalStep>(step),
                          stored::read_bounded(value.at("former_udp_timeout_ms"), kSpan / 1ms) * 1ms,
-                         value.at("nonce")};
+                         value.at("nonce"),
+                         value.value("spent_token_names", std::set<std::string>())};
   });
 }
 

@@ -20,6 +20,7 @@ struct ServiceRecord {
   ProposalStep step = ProposalStep::kAsking;
   Duration former_udp_timeout{};
   uint64_t nonce = 0;  // Lets a command recognise its own write when the answer was lost.
+  std::set<std::string> spent_token_names{};  // See name_tokens.
 
   bool is_applied() const { return !in_force.services.empty(); }
 };
