@@ -21,12 +21,21 @@ void Claims::set(ServicePort port, NodeId host) {
   blocks_[block] = std::move(copy);
 }
 
+void Claims::each(const std::function<void(ServicePort, NodeId)>& visit) const {
+  for (size_t block = 0; block < blocks_.size(); ++block) {
+    for (size_t at = 0; blocks_[block] && at < kBlockPorts; ++at) {
+      const size_t position = block * kBlockPorts + at;
+      if (const NodeId host = (*blocks_[block])[at]; host != NodeId::kNone)
+        visit({static_cast<ServiceId>(position >> 16), static_cast<uint16_t>(position)}, host);
+    }
+  }
+}
+
 std::vector<ServicePort> Claims::ports_of(NodeId host) const {
   std::vector<ServicePort> ports;
-  for (size_t position = 0; position < blocks_.size() * kBlockPorts; ++position) {
-    const ServicePort port{static_cast<ServiceId>(position >> 16), static_cast<uint16_t>(position)};
-    if (owner(port) == host) ports.push_back(port);
-  }
+  each([&](ServicePort port, NodeId holder) {
+    if (holder == host) ports.push_back(port);
+  });
   return ports;
 }
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <compare>
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -46,6 +47,7 @@ class Claims {
   NodeId owner(ServicePort port) const;
   void set(ServicePort port, NodeId host);
   std::vector<ServicePort> ports_of(NodeId host) const;
+  void each(const std::function<void(ServicePort, NodeId)>& visit) const;
 
   // They are complete up to here. kNone in a fabric that has never had a claim.
   EtcdRevision read_to() const { return read_to_; }

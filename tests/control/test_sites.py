@@ -5,6 +5,7 @@ import socket
 import subprocess
 
 from loopback_fabric import PROGRAM, SITES, Fabric, endpoint, eventually, flowfabric
+from test_commands import apply, service
 
 NORTH = ["north-forwarder", "north-agent"]
 
@@ -97,3 +98,26 @@ def test_a_fabric_begins_with_one_site_and_returns_to_one(files: Fabric) -> None
     assert files.processes["east-forwarder"].wait(60) != 0
     assert files.ask("status")["quorum"] == 1
     assert files.play(10001)[0] == "west"
+
+
+def test_no_command_gives_up_a_host_for_which_players_wait(fabric: Fabric) -> None:
+    def game(*ports: int) -> str:
+        return f"{service('game', *ports)}reset_after_ms = 30000\n"
+
+    apply(fabric, game(7777, 7778))
+    player = fabric.player_of("east")
+    fabric.kill("east-agent")
+    eventually(lambda: fabric.status("west-forwarder")["hosts_in_grace"])
+    assert "may still be waiting" in apply(fabric, game(7777), status=1)
+    assert "its players wait" in fabric.run("backend", "retire", "east/host0", status=1)
+    assert not fabric.ask("site", "remove", "east")["removed"]
+    fabric.start("east-agent")
+    assert fabric.play(player)[0] == "east"
+
+
+def test_a_dead_hosts_claim_holds_up_the_removal_of_its_port(fabric: Fabric) -> None:
+    apply(fabric, service("game", 7777, 7778, 7779))
+    eventually(lambda: fabric.post("east-agent", "/claim?ports=7778&ttl_s=0") == 200)
+    fabric.kill("east-agent")
+    assert "claim on port 7778" in apply(fabric, service("game", 7777), status=1)
+    apply(fabric, service("game", 7777, 7778))

@@ -117,6 +117,31 @@ TEST_F(LiveServicesTest, ADarkSiteHoldsUpOnlyWhatCouldEndItsConnections) {
   EXPECT_THAT(objections(), testing::HasSubstr("a site is dark"));
 }
 
+TEST_F(LiveServicesTest, ASiteThatGoesDarkDuringAProposalHoldsItUp) {
+  fabric_.frozen = {3, 6};
+  propose({1, 2, 4, 5}, narrower_, ProposalStep::kClosing);
+  for (int step = 0; step < 300; ++step) {
+    fabric_.run_for(10ms);
+    ASSERT_FALSE(of(1).all_are_ready());
+  }
+  EXPECT_THAT(objections(), testing::HasSubstr("a site is dark"));
+}
+
+TEST_F(LiveServicesTest, ADeadHostHoldsUpAProposalUntilItsGraceIsOver) {
+  std::vector<Service> patient = wider_;
+  patient[0].grace = 5s;
+  apply(kEveryNode, patient);
+  fabric_.frozen = {6};
+  read({1, 2, 3, 4, 5}, patient, {EtcdRevision{30}, true, narrower_, ProposalStep::kClosing});
+  for (int step = 0; step < 500; ++step) {
+    fabric_.run_for(10ms);
+    ASSERT_FALSE(of(1).all_are_ready());
+  }
+  EXPECT_THAT(objections(), testing::HasSubstr("still be waiting"));
+  fabric_.run_for(2s);
+  EXPECT_TRUE(of(1).all_are_ready());
+}
+
 TEST_F(LiveServicesTest, AHostThatKnowsOnlyTheProposalAdmitsItsConnections) {
   propose(kEveryNode, wider_);
   apply({1, 2}, wider_);

@@ -267,6 +267,7 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"closed_forwarders", status.closed_forwarders},
                  {"suspect_nodes", status.suspect_nodes},
                  {"dead_nodes", status.dead_nodes},
+                 {"hosts_in_grace", status.hosts_in_grace},
                  {"awaited_hosts", awaited_names(status.awaited_hosts, control)},
                  {"move_awaits", awaited_names(status.move_awaits, control)},
                  {"broken_paths", node_names(status.broken_paths, control)},

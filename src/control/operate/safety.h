@@ -38,7 +38,7 @@ Premise premise_of_closing(const Survey& survey, std::span<const SurveyedHost> h
                            const std::optional<std::string>& backend);
 Objection against_retiring_host(const SurveyedHost& host);
 // An admin port is also silent behind a firewall, or to an outdated key, so the forwarders must also have
-// declared the node dead.
+// declared the node dead, and a host's grace must be over.
 Objection against_taking_for_stopped(const Survey& survey, const NodeInfo& node, const std::string& name);
 
 }  // namespace ff

@@ -219,7 +219,7 @@ std::optional<std::string> lack_of_exits(const Survey& survey, const Loss& loss)
   for (const SurveyedSite& site : survey.sites) {
     for (const auto& [host, admin, status] : site.hosts) {
       if (host.exit_sites.has(loss.site) && !takes_site(loss, host.node.site) && !exits.serve(host) &&
-          !is_dead(survey, host.node))
+          !is_given_up(survey, host.node))
         return fmt::format("without {}, no forwarder in the exit_sites of {}/{} would send its replies", lost,
                            site.name, host.name);
     }

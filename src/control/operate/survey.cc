@@ -88,6 +88,10 @@ bool is_listed(const Survey& survey, const char* list, const NodeInfo& node) {
 
 bool is_dead(const Survey& survey, const NodeInfo& node) { return is_listed(survey, "dead_nodes", node); }
 
+bool is_given_up(const Survey& survey, const NodeInfo& node) {
+  return is_dead(survey, node) && !is_listed(survey, "hosts_in_grace", node);
+}
+
 Survey survey_of(const std::shared_ptr<const Membership>& membership, const Marks& marks,
                  std::vector<Service> services) {
   Survey survey{.revision = membership->revision,

@@ -73,6 +73,8 @@ absl::flat_hash_set<NodeId> nodes_listed(const nlohmann::json& view, const char*
 bool has_health(const Survey& survey, SiteId site, const char* health);
 bool is_listed(const Survey& survey, const char* list, const NodeInfo& node);
 bool is_dead(const Survey& survey, const NodeInfo& node);
+// It is dead, and no player waits for its return.
+bool is_given_up(const Survey& survey, const NodeInfo& node);
 
 class Surveyor {
  public:

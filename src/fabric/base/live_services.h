@@ -72,8 +72,10 @@ class LiveServices {
 
   // The machine's network has the addresses of that version.
   void note_network(EtcdRevision version) { network_ = version; }
-  // The node has looked for connections that would end. `objection` is empty if it has found none.
-  void note_search(std::string objection) { objection_ = std::move(objection); }
+  // The node has looked for connections that would end. `objection` is empty if it has found none, and
+  // absent if it cannot tell yet.
+  void note_search(std::optional<std::string> objection) { objection_ = std::move(objection); }
+  bool may_end_connections() const { return may_end_connections_; }
   bool awaits_search() const { return may_end_connections_ && !objection_; }
   std::string objection() const { return objection_.value_or(""); }
   // The version that this node is ready for, if any.

@@ -52,7 +52,8 @@ struct ForwarderStatus {
   std::vector<NodeId> closed_forwarders{};  // They drain, or have a fault or a route in doubt.
   std::vector<NodeId> suspect_nodes;        // Of the membership's forwarders and hosts.
   std::vector<NodeId> dead_nodes;
-  bool challenging = false;  // New clients must send their first packet again.
+  std::vector<NodeId> hosts_in_grace;  // Dead, but their players may still be waiting for them.
+  bool challenging = false;            // New clients must send their first packet again.
   Counters counters;
   std::vector<NodeId> broken_paths;       // Live nodes that it reaches only through a relay, if at all.
   bool in_kernel = false;                 // Open connections' packets do not pass through this process.

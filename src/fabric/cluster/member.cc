@@ -77,7 +77,7 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   beat.host = host_;
   beat.strain = strain_.measure(node_);
   beat.flooded = is_flooded_;
-  if (!host_) search_dark_sites(node_);
+  if (!host_) speak_for_silent_hosts(node_);
   beat.services = node_.services.ready();
   beat.hearing = hearing_of(node_.self.site);
   lists_.forget_the_silent();

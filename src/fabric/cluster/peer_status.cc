@@ -1,5 +1,6 @@
 #include "fabric/cluster/peer_status.h"
 
+#include "fabric/cluster/service_reports.h"
 #include "fabric/peers/epochs.h"
 
 namespace ff {
@@ -55,6 +56,9 @@ void describe_peers(const Node& node, ForwarderStatus& status) {
     }
     for (const HostRecord& host : *membership.sites[id].hosts) {
       note_health(host.node.id);
+      if (const Peer& peer = *node.peers.find(host.node.id);
+          node.peers.health(peer) == Health::kDead && has_grace_left(node, peer))
+        status.hosts_in_grace.push_back(host.node.id);
       count_host(node.peers, host, status);
     }
   }
