@@ -1,13 +1,11 @@
 // `block add`, `block list` and `block remove`.
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "commands.h"
 #include "control/block_list.h"
+#include "control/config/network_list.h"
 #include "io/clock.h"
 #include "operator_session.h"
 #include "table.h"
@@ -21,32 +19,11 @@ struct BlockOptions {
   std::string file;
 };
 
-Prefix read_network(const std::string& text) {
-  const std::optional<Prefix> network = Prefix::parse(text);
-  if (!network) {
-    throw InputError(
-        fmt::format("expected an address, or a network like 192.0.2.0/24 or 2001:db8::/48 with no bit set "
-                    "beyond its length, found {:?}",
-                    text));
-  }
-  return *network;
-}
-
-// One on each line, where `#` begins a comment.
 Networks read_networks(const std::string& path) {
-  std::ifstream file(path);
+  std::ifstream file = open_network_list(path);
   Networks networks;
-  int number = 1;
-  for (std::string line; std::getline(file, line); ++number) {
-    line.resize(std::min(line.size(), line.find('#')));
-    absl::StripAsciiWhitespace(&line);
-    try {
-      if (!line.empty()) networks.insert(read_network(line));
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("{}:{}: {}", path, number, error.what()));
-    }
-  }
-  if (!file.eof()) throw InputError(fmt::format("cannot read {}", path));
+  read_network_list(file, path, "192.0.2.0/24",
+                    [&](NetworkRow row, uint32_t /*line*/) { networks.insert(read_network(row[0])); });
   if (networks.empty()) throw InputError(fmt::format("{} names no network", path));
   return networks;
 }
@@ -90,12 +67,21 @@ void add_to_block_list(Session& session, const BlockOptions& options) {
   if (options.length)
     block.until = std::chrono::ceil<std::chrono::seconds>(wall_clock() + read_block_length(*options.length));
   const std::vector<BlockRecord> added = add_blocks(session.operations, networks, block);
-  const nlohmann::json words = block_in_words(added.front());
+  const auto longer =
+      std::ranges::count_if(added, [&](const BlockRecord& one) { return one.until != block.until; });
+  BlockRecord shown = added.front();
+  if (added.size() > 1) shown.until = block.until;
+  const nlohmann::json words = block_in_words(shown);
   const std::string subject =
       added.size() == 1 ? cell_text(words["prefix"]) + " is" : fmt::format("{} networks are", added.size());
-  session.report(fmt::format("{} blocked from {} until {}", subject, cell_text(words["service"]),
-                             cell_text(words["until"])),
-                 options.file.empty() ? block_row(added.front()) : nlohmann::json{{"added", added.size()}});
+  std::string text = fmt::format("{} blocked from {} until {}", subject, cell_text(words["service"]),
+                                 cell_text(words["until"]));
+  if (longer > 0)
+    text += added.size() == 1 ? ", as it was already; to shorten that, remove the block first"
+                              : fmt::format("; {} of them were blocked for longer, and stay so", longer);
+  session.report(text, options.file.empty()
+                           ? block_row(shown)
+                           : nlohmann::json{{"added", added.size()}, {"kept_longer", longer}});
 }
 
 void remove_from_block_list(Session& session, const BlockOptions& options) {

@@ -186,7 +186,7 @@ void learn_map(Session& session, const MapOptions& options) {
   const std::vector<std::string>& sites = survey.membership->site_record.names;
   const std::filesystem::path file = session.options.target;
   const std::vector<MappedNetwork> earlier =
-      exists(file) ? read_network_file(file, sites) : std::vector<MappedNetwork>();
+      exists(file) && !is_empty(file) ? read_network_file(file, sites) : std::vector<MappedNetwork>();
   NetworkCensus census(options.trusts_udp);
   const size_t silent = census.take(session.surveyor.admins(), survey);
   look();

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "control/config/key_file.h"
 #include "control/registry/operator.h"
 #include "control/registry/stored_value.h"
 #include "control/services/record.h"
@@ -12,12 +13,34 @@ namespace {
 
 constexpr size_t kMostBlocksAtOnce = 60;  // So many are put, and as many erased: a transaction has 128 steps.
 
+constexpr std::chrono::seconds kRoomIsKeptFor =
+    30s;  // After a command's last write. It may have been killed.
+
+// A file takes many writes. The fence says how much room each command needs for the rest of its file, so
+// that no other takes it.
+struct KeptRoom {
+  size_t blocks = 0;
+  int64_t until_s = 0;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(KeptRoom, blocks, until_s)
+};
+using KeptRooms = std::map<std::string, KeptRoom>;  // By command.
+
+KeptRooms decode_kept_rooms(const etcd::Entry& fence) {
+  if (!fence.exists()) return {};
+  KeptRooms rooms = stored::decode(
+      fence, [](const nlohmann::json& value) { return value.value("kept_room", KeptRooms()); });
+  std::erase_if(rooms, [](const auto& room) { return 1s * room.second.until_s <= wall_clock(); });
+  return rooms;
+}
+
 struct StoredBlocks {
   explicit StoredBlocks(Operator& operations) {
     const KeySpace& keys = operations.keys();
     const etcd::Outcome read = operations.read(
         etcd::Txn().read_under(keys.blocks()).read(keys.fence_of_blocks()).read(keys.services()));
     fence = read.find(keys.fence_of_blocks()).modified;
+    kept_rooms = decode_kept_rooms(read.find(keys.fence_of_blocks()));
     services_at = read.find(keys.services()).modified;
     fabric = decode_fabric(read.find(keys.fabric()));
     services = services_in_force(fabric, read.find(keys.services()));
@@ -46,14 +69,20 @@ struct StoredBlocks {
     return keys;
   }
 
-  void require_room(std::span<const Prefix> networks, const std::string& service) const {
+  size_t count_fresh(std::span<const Prefix> networks, const std::string& service) const {
     Networks fresh(networks.begin(), networks.end());
     for (const auto& [key, block] : in_force) {
       if (block.service == service) fresh.erase(block.network);
     }
-    if (!fresh.empty() && in_force.size() + fresh.size() > kMaxBlocks)
+    return fresh.size();
+  }
+
+  void require_room(size_t fresh) const {
+    size_t taken = in_force.size();
+    for (const auto& [command, room] : kept_rooms) taken += room.blocks;
+    if (fresh > 0 && taken + fresh > kMaxBlocks)
       throw Refused(fmt::format("the list has {} blocks, and takes {}; remove some, or block a wider network",
-                                in_force.size(), kMaxBlocks));
+                                taken, kMaxBlocks));
   }
 
   std::vector<std::string> service_names() const {
@@ -72,16 +101,51 @@ struct StoredBlocks {
     for (const std::string& key : erased) txn.erase(key);
     txn.if_modified_at(operations.keys().services(), services_at);
     const std::string key = operations.keys().fence_of_blocks();
-    return operations.write(txn.if_modified_at(key, fence).put(key, encode_mark()), {});
+    return operations.write(
+        txn.if_modified_at(key, fence).put(key, stored::versioned({{"kept_room", kept_rooms}}).dump()), {});
   }
 
   FabricRecord fabric;
   EtcdRevision fence;
+  KeptRooms kept_rooms;
   EtcdRevision services_at;
   std::vector<Service> services;
   std::map<std::string, BlockRecord> in_force;  // By key.
   std::vector<std::string> ended;
 };
+
+// The first of `left`. None if another command has written meanwhile. A block never shortens an earlier one.
+std::vector<BlockRecord> add_some(Operator& operations, std::span<const Prefix> left, BlockRecord terms,
+                                  const std::string& command) {
+  StoredBlocks stored(operations);
+  require_upgraded(stored.fabric);
+  terms = stored.as_of_now(terms);
+  if (!terms.has_service) {
+    throw InputError(fmt::format("no service is named {:?}; the services are {}", terms.service,
+                                 fmt::join(stored.service_names(), ", ")));
+  }
+  stored.kept_rooms.erase(command);
+  stored.require_room(stored.count_fresh(left, terms.service));
+  etcd::Txn txn;
+  std::vector<std::string> replaced;
+  std::vector<BlockRecord> some;
+  for (const Prefix& network : left | std::views::take(kMostBlocksAtOnce)) {
+    terms.network = network;
+    BlockRecord& block = some.emplace_back(terms);
+    const std::string key =
+        fmt::format("{}{}/{}", operations.keys().blocks(), network.to_string(), terms.service);
+    for (const std::string& earlier : stored.keys_of(terms)) {
+      const auto until = stored.in_force.at(earlier).until;
+      block.until = until && block.until ? std::max(until, block.until) : std::nullopt;
+      if (earlier != key) replaced.push_back(earlier);
+    }
+    std::erase(stored.ended, key);
+    txn.put(key, encode(block));
+  }
+  if (const size_t rest = stored.count_fresh(left.subspan(some.size()), terms.service); rest > 0)
+    stored.kept_rooms[command] = {rest, (wall_clock() + kRoomIsKeptFor) / 1s};
+  return stored.write(operations, txn, replaced) ? some : std::vector<BlockRecord>();
+}
 
 }  // namespace
 
@@ -116,31 +180,20 @@ std::vector<BlockRecord> list_blocks(Operator& operations) {
   return blocks;
 }
 
-std::vector<BlockRecord> add_blocks(Operator& operations, const Networks& networks, BlockRecord terms) {
+std::vector<BlockRecord> add_blocks(Operator& operations, const Networks& networks,
+                                    const BlockRecord& terms) {
+  const std::vector<Prefix> all(networks.begin(), networks.end());
+  const std::string command = fresh_nonce();
   std::vector<BlockRecord> added;
-  for (std::vector<Prefix> left(networks.rbegin(), networks.rend()); !left.empty();) {
-    StoredBlocks stored(operations);
-    require_upgraded(stored.fabric);
-    terms = stored.as_of_now(terms);
-    if (!terms.has_service) {
-      throw InputError(fmt::format("no service is named {:?}; the services are {}", terms.service,
-                                   fmt::join(stored.service_names(), ", ")));
-    }
-    stored.require_room(left, terms.service);
-    etcd::Txn txn;
-    std::vector<std::string> replaced;
-    std::vector<BlockRecord> some;
-    for (const Prefix& network : left | std::views::reverse | std::views::take(kMostBlocksAtOnce)) {
-      terms.network = network;
-      const std::string key =
-          fmt::format("{}{}/{}", operations.keys().blocks(), network.to_string(), terms.service);
-      std::ranges::remove_copy(stored.keys_of(terms), std::back_inserter(replaced), key);
-      std::erase(stored.ended, key);
-      txn.put(key, encode(some.emplace_back(terms)));
-    }
-    if (!stored.write(operations, txn, replaced)) continue;
-    added.insert(added.end(), some.begin(), some.end());
-    left.resize(left.size() - some.size());
+  try {
+    while (added.size() < all.size())
+      std::ranges::copy(add_some(operations, std::span(all).subspan(added.size()), terms, command),
+                        std::back_inserter(added));
+  } catch (const std::runtime_error& error) {
+    if (added.empty()) throw;
+    throw std::runtime_error(
+        fmt::format("{}\nOnly {} of the {} networks are known to be blocked. Run this again.", error.what(),
+                    added.size(), all.size()));
   }
   return added;
 }
@@ -153,7 +206,7 @@ void remove_blocks(Operator& operations, const Prefix& network, const std::strin
         stored.keys_of(stored.as_of_now({network, service}), service.empty());
     if (keys.empty() && !has_tried)
       throw InputError(fmt::format("{} has no such block; see `flowfabric block list`", network.to_string()));
-    if (keys.empty() || stored.write(operations, {}, keys)) return;
+    if (keys.empty() || (stored.write(operations, {}, keys) && keys.size() <= kMostBlocksAtOnce)) return;
   }
 }
 

@@ -34,9 +34,10 @@ BlockRecord decode_block(const etcd::Entry& entry);
 
 // These block, and throw if etcd does not answer or the change cannot be made.
 std::vector<BlockRecord> list_blocks(Operator& operations);
-// Each replaces a block of the same network and service. Returns them with the service's present name. None
-// is added unless the list has room for all, but a failure of etcd may leave the first ones added.
-std::vector<BlockRecord> add_blocks(Operator& operations, const Networks& networks, BlockRecord terms);
+// Each replaces a block of the same network and service, and keeps the later end. Returns them so, with the
+// service's present name. None is added unless the list has room for all. A failure of etcd may leave the
+// first ones added, and the error then says so.
+std::vector<BlockRecord> add_blocks(Operator& operations, const Networks& networks, const BlockRecord& terms);
 // With no `service`, every block of just that network.
 void remove_blocks(Operator& operations, const Prefix& network, const std::string& service);
 

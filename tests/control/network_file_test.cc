@@ -37,6 +37,8 @@ TEST(NetworkFile, IsReadAsPeopleSaveIt) {
   for (const char* text :
        {"\xef\xbb\xbf# A map\r\n\r\n10.0.0.0/8\twest # most\r\n  10.1.2.3  east\r\n2001:DB8::/32 east",
         "\"2001:db8::/32\",\"east\"\n10.1.2.3;east\n10.0.0.0/8, west\n10.0.0.0/8 west\n",
+        "# A map\r10.0.0.0/8 west # most\r10.1.2.3 east\r2001:db8::/32 east\r",
+        "; A list\n10.0.0.0/8 ; west ; most\n;10.1.2.3;east\n;;\n#\xe2\x80\xa8 2001:db8::/32 east\n",
         "10.0.0.0/9 west\n10.128.0.0/9 west\n10.1.2.3 east\n2001:db8::/32 east\n"})
     EXPECT_EQ(stored_map_of(text), plain) << text;
 }
@@ -45,10 +47,11 @@ TEST(NetworkFile, AMistakeIsRefusedWithItsLine) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"10.0.0.0/8", "expected a network and a site"},
       {"10.0.0.0/8 west east", "expected a network and a site"},
+      {"10.0.0.0/8 west; 11.0.0.0/8 west", "expected a network and a site"},
       {"10.0.0.1/8 west", "no bit set beyond"},
       {"10.0.0.0/33 west", "expected a network like"},
       {"::ffff:10.0.0.0/8 west", "expected a network like"},
-      {std::string("10.0.0.0\0x west", 15), "expected a network like"},
+      {std::string("10.0.0.0\0x west", 15), "is no text"},
       {"10.0.0.0/8 north", "the sites are west, east"},
       {"192.0.2.0/24 east", "line 1 gives 192.0.2.0/24 to west"},
       {"\xff\xfe", "UTF-16"},
