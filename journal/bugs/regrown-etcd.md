@@ -18,3 +18,10 @@ Our reading is that the forced member drops the entries that its log does not sh
 
 It does not find members whose contents differ at the same revision, and constant writes can hide a gap of one or two.
 The verdict on a site's loss is unchanged, since players outlive etcd.
+
+## Members that differ at one revision
+
+The forced member also skips as many new entries as it has dropped, so the revisions can come out equal. Two checks now cover that, and small gaps.
+`status` reads the fabric's keys at one common revision from every member, and compares when each was written. And a forwarder that moves to another member compares all the writes that it knows, where it used to check only the last.
+It marks an etcd that lacks one, and `etcd rebuild` then brings the write back. Nothing outside etcd can keep its members from differing.
+The tests are `DivergedTest.*`.

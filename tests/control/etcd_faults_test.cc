@@ -3,12 +3,14 @@
 
 #include <csignal>
 
+#include "control/block_list.h"
 #include "control/claim_book.h"
 #include "control/config/key_file.h"
 #include "control/etcd/member_revisions.h"
 #include "control/operate/etcd_files.h"
 #include "control/registry/identity_file.h"
 #include "control/registry/rebuild.h"
+#include "control/services/apply.h"
 #include "io/clock.h"
 #include "tests/control/registry_fixture.h"
 #include "tests/control/slow_link.h"
@@ -271,6 +273,37 @@ TEST_F(RestoredTest, ALostDrainIsNoticedThoughTheRevisionWasRaisedAndCompacted) 
   restore();
   pass_and_compact(watcher.seen());
   EXPECT_THROW(watcher.come_back(), WentBack);
+}
+
+TEST_F(LostWriteTest, TheFirstApplyIsNoticed) {
+  apply_services(forwarder(), read_service_file(forwarder_file(cluster.urls()), "file"), {.force = true});
+  expect_noticed();
+}
+
+TEST_F(LostWriteTest, TheFirstBlockIsNoticed) {
+  Operator operations(forwarder(), 60s);
+  add_blocks(operations, {Prefix::parse("10.0.0.0/8").value()}, {});
+  expect_noticed();
+}
+
+TEST_F(LostWriteTest, AChangeOfTheFabricsRecordIsNoticed) {
+  const std::string key = store_.keys().fabric();
+  FabricRecord fabric = decode_fabric(run(etcd::Txn().read(key)).find(key));
+  fabric.keys.push_back({"another", fabric.keys.front().front()});
+  run(etcd::Txn().put(key, encode(fabric)));
+  expect_noticed();
+}
+
+TEST_F(LostWriteTest, ABlockThatWasRemovedInACompactedPastIsNotMissed) {
+  const Prefix network = Prefix::parse("10.0.0.0/8").value();
+  Operator operations(forwarder(), 60s);
+  add_blocks(operations, {network}, {});
+  AbsentNode watcher(forwarder());
+  AbsentNode host(agent());
+  remove_blocks(operations, network, "");
+  pass_and_compact(Revision::kNone);
+  EXPECT_THROW(watcher.come_back(), etcd::Unavailable);
+  EXPECT_THROW(host.come_back(), etcd::Unavailable);
 }
 
 TEST_F(LostWriteTest, AWeightIsNoticed) {
@@ -822,6 +855,39 @@ TEST_F(ThreeMembersTest, AMemberThatWasForcedApartLacksLaterWrites) {
   etcd::Client({{cluster.urls()[1]}}, 60s).run(etcd::Txn().put("/another/user", ""));
   EXPECT_TRUE(
       eventually([&] { return etcd::members_behind({cluster.urls()}) == std::vector{cluster.urls()[0]}; }));
+}
+
+// Two copies of one member, with one cluster's id. Each has a write that the other lacks, and then both have
+// the same last write at the same revision.
+class DivergedTest : public RestoredTest {
+ protected:
+  DivergedTest() {
+    other_.crash(0);
+    other_.wipe(0);
+    std::filesystem::copy(folder / "snapshot", other_.disk(0), std::filesystem::copy_options::recursive);
+    other_.start(0);
+    for (const auto& [url, key] :
+         {std::pair{cluster.urls()[0], "/flowfabric/drain/s1"}, {other_.urls()[0], "/another/user"}}) {
+      etcd::Client client({{url}}, 60s);
+      client.run(etcd::Txn().put(key, encode(Drains{.site = true})));
+      client.run(etcd::Txn().put("/flowfabric/drain/s2", encode(Drains{})));
+    }
+  }
+  std::vector<std::string> both() const { return {cluster.urls()[0], other_.urls()[0]}; }
+
+  EtcdCluster other_;
+};
+
+TEST_F(DivergedTest, StatusFindsThem) {
+  EXPECT_TRUE(eventually([&] { return etcd::members_behind({both()}) == other_.urls(); }));
+}
+
+TEST_F(DivergedTest, AForwarderThatMovesNoticesTheLostWrite) {
+  other_.crash(0);
+  AbsentNode watcher(parse(forwarder_file(both())));
+  cluster.crash(0);
+  other_.start(0);
+  EXPECT_THROW(watcher.come_back(), WentBack);
 }
 
 TEST_F(ThreeMembersTest, NoMemberOfABusyClusterIsTakenToLackWrites) {

@@ -61,7 +61,7 @@ def test_a_rebuild_keeps_players_and_all_that_was_confirmed(fabric: Fabric, is_r
     fabric.run("block", "remove", "172.16.0.0/12")
     fabric.run("block", "add", "10.0.0.0/8")
     assert "has all of its data" in fabric.run("etcd", "rebuild", "--force", status=1)
-    before = ids(fabric)
+    before, log = ids(fabric), fabric.ask("changes")
 
     lose_etcd(fabric)
     assert fabric.post("east-agent", CLAIM) == 503
@@ -73,6 +73,9 @@ def test_a_rebuild_keeps_players_and_all_that_was_confirmed(fabric: Fabric, is_r
     assert fabric.play(player)[0] == "west"
     assert [one["draining"] for one in fabric.ask("backend", "list")] == [True, False, False]
     assert [one["prefix"] for one in fabric.ask("block", "list")] == ["10.0.0.0/8"]
+    *kept, last = fabric.ask("changes")
+    assert kept == log
+    assert last["command"].startswith("etcd rebuild")
     assert "7779" in fabric.run("service", "show")
     eventually(lambda: fabric.post("east-agent", CLAIM) == 409)
     eventually(lambda: fabric.post("west-agent", CLAIM) == 200)

@@ -24,6 +24,7 @@ class Txn {
   Txn& read_under(const std::string& prefix);
   Txn& read_under_each(const std::vector<std::string>& prefixes);
   Txn& read_names_under(const std::string& prefix);
+  Txn& read_names_at(const std::string& prefix, EtcdRevision revision);
   // As three reads, of which the second has only the names under `inner`.
   Txn& read_around(const std::string& prefix, const std::string& inner);
   // One at most.

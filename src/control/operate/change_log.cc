@@ -33,10 +33,17 @@ std::string own_arguments() {
   return fmt::to_string(fmt::join(words | std::views::drop(1), " "));
 }
 
+// Among those of one write.
+size_t place_of(const etcd::Entry& entry) {
+  const auto value = nlohmann::json::parse(entry.value, nullptr, /*allow_exceptions=*/false);
+  return value.contains("place") && value["place"].is_number_unsigned() ? value["place"].get<size_t>() : 0;
+}
+
 std::vector<etcd::Entry> oldest_first(etcd::Outcome outcome, const KeySpace& keys) {
   std::erase_if(outcome.entries,
                 [&](const etcd::Entry& one) { return !one.key.starts_with(keys.changes()); });
-  std::ranges::sort(outcome.entries, {}, &etcd::Entry::modified);
+  std::ranges::sort(outcome.entries, {},
+                    [](const etcd::Entry& one) { return std::pair(one.modified, place_of(one)); });
   return std::move(outcome.entries);
 }
 
@@ -66,6 +73,17 @@ std::vector<Change> read_changes(Operator& operations) {
     }));
   }
   return changes;
+}
+
+std::vector<etcd::Entry> changes_to_copy(const etcd::Outcome& copy, const KeySpace& keys) {
+  std::vector<etcd::Entry> entries = oldest_first(copy, keys);
+  for (size_t place = 0; etcd::Entry & entry : entries) {
+    auto value = nlohmann::json::parse(entry.value, nullptr, /*allow_exceptions=*/false);
+    if (!value.is_object()) continue;
+    value["place"] = place++;
+    entry.value = value.dump();
+  }
+  return entries;
 }
 
 void trim_changes(Operator& operations) {

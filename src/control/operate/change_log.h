@@ -20,6 +20,8 @@ struct Change {
 
 // The oldest first.
 std::vector<Change> read_changes(Operator& operations);
+// The log in a forwarder's copy, oldest first. Its entries keep that order even if one write has many.
+std::vector<etcd::Entry> changes_to_copy(const etcd::Outcome& copy, const KeySpace& keys);
 // Erases some of the oldest, if there are more than the log keeps.
 void trim_changes(Operator& operations);
 

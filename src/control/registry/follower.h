@@ -101,6 +101,7 @@ class Follower {
   std::optional<Mirror> mirror_;  // Empty when everything must be read afresh.
   etcd::Entry last_write_;        // The newest that the mirror has taken, deletions apart.
   EtcdRevision rebuilt_at_ = EtcdRevision::kNone;
+  size_t checked_endpoint_ = 0;  // It has been seen to have the known writes.
   KnownWrites known_writes_{config_};
   EtcdCopy copy_;
   std::vector<etcd::Entry> override_writes_;

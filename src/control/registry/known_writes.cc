@@ -28,7 +28,7 @@ void KnownWrites::note(const etcd::Entry& change) {
 }
 
 void KnownWrites::check(etcd::Client& client, const std::vector<std::string>& prefixes) const {
-  etcd::Txn reading;
+  etcd::Txn reading = etcd::Txn().read(keys_.fabric());
   for (const std::string& prefix : prefixes) reading.read_names_under(prefix);
   const etcd::Outcome outcome = client.run(reading.large());
   std::map<std::string, EtcdRevision> stored;
@@ -62,13 +62,17 @@ void KnownWrites::check_claim_fences(etcd::Client& client, const std::set<std::s
 }
 
 // Whoever ends a registration writes its fence, and a host's overrides go no sooner. Whoever ends the drain
-// of a site's servers writes its other drains. The rest stay for good, and have no trace but themselves.
+// of a site's servers writes its other drains, and whoever ends a block their fence. The rest stay for good,
+// and have no trace but themselves.
 std::optional<std::string> KnownWrites::trace_of(const std::string& key) const {
   using enum KeySpace::Kind;
   const KeySpace::Meaning meaning = keys_.meaning_of(key);
   if (meaning.kind == kHost || meaning.kind == kForwarder) return keys_.fence_of_registration(key);
   if (meaning.kind == kDrainedServers) return keys_.drain(meaning.site);
-  if (meaning.kind == kDrain || meaning.kind == kSeating || key.starts_with(keys_.registration_fences()))
+  if (meaning.kind == kBlock) return keys_.fence_of_blocks();
+  if (meaning.kind == kDrain || meaning.kind == kSeating || meaning.kind == kSites || meaning.kind == kMaps ||
+      key == keys_.services() || key == keys_.fence_of_blocks() ||
+      key.starts_with(keys_.registration_fences()))
     return key;
   if (meaning.kind != kOverrides) return std::nullopt;
   const std::string host = keys_.host(meaning.site, meaning.host);
@@ -77,8 +81,11 @@ std::optional<std::string> KnownWrites::trace_of(const std::string& key) const {
 }
 
 void KnownWrites::check_missing(etcd::Client& client, const std::vector<std::string>& missing) const {
-  const etcd::Outcome traces = client.run(
-      etcd::Txn().read_names_under(keys_.registration_fences()).read_names_under(keys_.drains()).large());
+  const etcd::Outcome traces = client.run(etcd::Txn()
+                                              .read_names_under(keys_.registration_fences())
+                                              .read_names_under(keys_.drains())
+                                              .read(keys_.fence_of_blocks())
+                                              .large());
   for (const std::string& key : missing) {
     // Somebody may have deleted it by hand, so no node must end on this evidence.
     if (traces.find(trace_of(key).value()).modified < written_.at(key))

@@ -20,7 +20,8 @@ class KnownWrites {
     last_claim_ = last_deletion_ = {};
   }
 
-  // Throws WentBack if etcd lacks one of them. It reads all that is under `prefixes`.
+  // Throws WentBack if etcd lacks one of them. It reads the fabric's record, and all that is under
+  // `prefixes`.
   void check(etcd::Client& client, const std::vector<std::string>& prefixes) const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "control/operate/change_log.h"
 #include "control/registry/cluster_record.h"
 
 namespace ff {
@@ -88,10 +89,13 @@ class Rebuild {
     for (const etcd::Entry& entry : copy_.entries) {
       if (keys_.is_rebuilt(entry.key)) wanted[entry.key] = value_for(entry);
     }
-    for (auto next = wanted.begin(); next != wanted.end();) {
+    std::vector<std::pair<std::string, std::string>> in_order(wanted.begin(), wanted.end());
+    for (const etcd::Entry& entry : changes_to_copy(copy_, keys_))
+      in_order.emplace_back(entry.key, entry.value);
+    for (auto next = in_order.begin(); next != in_order.end();) {
       etcd::Txn txn;
-      for (size_t steps = 0, bytes = 0; next != wanted.end() && steps < kStepsAtOnce && bytes < kBytesAtOnce;
-           ++next, ++steps) {
+      for (size_t steps = 0, bytes = 0;
+           next != in_order.end() && steps < kStepsAtOnce && bytes < kBytesAtOnce; ++next, ++steps) {
         next->second.empty() ? txn.erase(next->first) : txn.put(next->first, next->second);
         bytes += next->second.size();
       }
@@ -102,11 +106,13 @@ class Rebuild {
 
   void unmark() {
     const std::string key = keys_.fabric();
+    const etcd::Entry logged = Change::of_this_command().entry(keys_);
     const etcd::Entry after = store_.client()
                                   .run(etcd::Txn()
                                            .if_modified_at(key, marked_at_)
                                            .put(keys_.rebuilt(), encode(Rebuilt{copy_.revision}))
                                            .put(key, encode(fabric_))
+                                           .put(logged.key, logged.value)
                                            .read(key))
                                   .find(key);
     if (!after.exists() || decode_fabric(after).history_lost) give_up();
