@@ -526,6 +526,11 @@ Entries from before 0.5.0 use these names:
 
 - [After a handover with no watermark, every older ledger looked newer](bugs/ledger-counted-from-zero.md) (0.6.1)
 - [With over 16 copies, a new home dropped a silent host's votes](bugs/four-bits-of-copies.md) (0.6.1)
+- [An agent that came back without /dev/shm ended its UDP flows](bugs/long-absence-without-a-watermark.md) (0.6.1)
+- [With a full state_dir, a restarted agent ended UDP flows for an old apply](bugs/older-services-on-a-full-disk.md) (0.6.1)
+- [A hung flow log kept an ending agent alive](bugs/exit-waits-for-a-file.md) (0.6.1)
+- [A handshake that ended in an agent's restart was forgotten](bugs/handshake-ends-in-a-restart.md) (0.6.1)
+- [An agent's quick restart reset live connections](bugs/stale-ack-after-a-restart.md) (0.6.1)
 - [An agent that moved while etcd was down lost its players](bugs/a-move-without-etcd.md) (0.4.0)
 - [A restored hold of a flow that had ended](bugs/a-restored-hold.md) (0.5.0)
 - [A table whose agent was away for 15 s](bugs/absent-agents-table.md) (0.5.0)
@@ -591,6 +596,8 @@ Entries from before 0.5.0 use these names:
 
 ### Membership and etcd
 
+- [`etcd rebuild` lost the log of changes](bugs/rebuild-lost-the-log.md) (0.6.1)
+- [A restore with a raised revision lost the first apply, block or map](bugs/restore-with-a-raised-revision.md) (0.6.1)
 - [A forwarder with an old file added a removed service back](bugs/a-removed-service.md) (0.4.0)
 - [etcd admitted nodes that could not talk to the fabric](bugs/admission.md) (0.3.0)
 - [A restored etcd gave a new host an id that was taken](bugs/an-id-given-twice.md) (0.4.0)
@@ -725,6 +732,8 @@ Entries from before 0.5.0 use these names:
 
 - [A limit on file sizes ended every forwarder](bugs/limit-on-file-sizes.md) (0.6.1)
 - [No node started on a CPU without AES-NI](bugs/cpu-without-aes.md) (0.6.1)
+- [Block commands did less than they confirmed](bugs/blocks-that-did-less.md) (0.6.1)
+- [Commands gave up hosts for which players were waiting](bugs/dead-is-not-gone.md) (0.6.1)
 - [`why` showed only a client's first cause](bugs/why-shows-the-first-cause.md) (0.6.0)
 - [Forwarders that took no players counted as a way in](bugs/closed-ways-in.md) (0.4.0)
 - [A dark name server held up an agent's stop](bugs/dark-name-server.md) (0.4.0)
@@ -778,6 +787,7 @@ Entries from before 0.5.0 use these names:
 
 ### Security
 
+- [A studio's token ruled the game that replaced its own](bugs/token-of-a-replaced-game.md) (0.6.1)
 - [Another user could take an absent node's admin port](bugs/admin-port-strangers.md) (0.3.0)
 - [`certificates` never renewed the authority, and claims could fill etcd](bugs/authority-never-renewed.md) (0.3.0)
 - [A container could read the key from the handover socket](bugs/handover-strangers.md) (0.3.0)
