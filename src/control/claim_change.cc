@@ -106,11 +106,11 @@ TargetRivals ClaimChange::rivals_among(const HeldClaims& claims, const std::vect
     asker.claimant.backend = held.claimant.backend;  // One server may serve several services.
     if (!held.is_live() || held.claimant.has_ended()) {
       if (is_another_server(asker, held)) rivals.lapsed.push_back(port);
-    } else if (!is_same_claimant(asker, held)) {
+    } else if (!is_same_claimant(asker, held) || held.claimant.is_nameless()) {
       rivals.refusal = fmt::format(
           "target {} belongs to another server of this host, which has claimed port {} for it; release that "
-          "claim or let it lapse, or, if one server runs both matches, give all its claims shared=true "
-          "(--shared)",
+          "claim or let it lapse, or, if one server has both ports, give all its claims one owner (--owner) "
+          "or shared=true (--shared)",
           target->to_string(), port.port);
     }
   }

@@ -108,12 +108,15 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
   ClaimedPorts ports;
   for (const auto& [port, claim] : claims) {
     if (claim.ends == HeldClaim::kEnded) {
-      if (claim.confirmed) ports.ended[claim.claimant.backend].push_back(port.port);
+      if (claim.confirmed && claim.targets.empty()) ports.ended[claim.claimant.backend].push_back(port.port);
+      if (claim.confirmed && !claim.targets.empty())
+        ports.ended_targets[port] = {.targets = claim.targets, .server = claim.server};
       continue;
     }
     if (claim.is_dormant) continue;
     ClaimedTarget& target =
         ports.targets[port] = {claim.targets, claim.is_shared, claim.server, claim.targeted_at};
+    target.is_nameless = claim.claimant.is_nameless();
     if (claim.claimant.are_all_seen()) {
       for (const ServerProcess& process : claim.claimant.processes) target.processes.push_back(process.id);
     }

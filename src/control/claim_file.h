@@ -75,8 +75,12 @@ using HeldClaims = std::map<ServicePort, HeldClaim>;
 using PortsByBackend = std::map<uint16_t, std::vector<uint16_t>>;
 // What the gate needs to know of the claims.
 struct ClaimedPorts {
+  bool operator==(const ClaimedPorts&) const = default;
+
   PortsByBackend all;
-  PortsByBackend ended;  // Those whose servers have left.
+  // Those whose servers have left. All of the port's flows end, unless the claim had a target.
+  PortsByBackend ended;
+  ClaimedTargets ended_targets;
   ClaimedTargets targets;
   uint64_t version = 0;
 };

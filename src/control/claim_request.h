@@ -29,6 +29,8 @@ struct Claimant {
   ServerProcesses processes{};  // That the claim lasts for, if any. It ends with the last.
   bool are_visible = false;     // The agent can see each end, or knows that it is in a container.
 
+  // Nothing then shows that another claim is the same server's.
+  bool is_nameless() const { return owner.empty() && processes.empty(); }
   bool has_ended() const;
   bool are_all_seen() const;
   bool are_all_unseen() const;  // They are in containers.

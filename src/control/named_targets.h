@@ -16,7 +16,7 @@ namespace ff {
 // At most one for each address family.
 using Targets = boost::container::static_vector<Endpoint, 2>;
 
-// A claim that is in force.
+// What a claim says of its server.
 struct ClaimedTarget {
   bool operator==(const ClaimedTarget&) const = default;
 
@@ -26,13 +26,15 @@ struct ClaimedTarget {
   std::chrono::steady_clock::time_point targeted_at{};
   // It ends with the last of these, unless there are none.
   boost::container::small_vector<pid_t, 2> processes{};
+  bool is_nameless = false;  // It has neither an owner nor a process.
 };
 // The packet thread copies and compares these at each change, so they lie in one piece.
 using ClaimedTargets = boost::container::flat_map<ServicePort, ClaimedTarget>;
 
 struct NamedTargets {
   std::map<ServiceId, Targets> of_backends;
-  ClaimedTargets of_claims;
+  ClaimedTargets of_claims;          // That are in force.
+  ClaimedTargets of_ended_claims{};  // That had a target.
 };
 
 // The container that had this address at that time has gone for good.

@@ -66,13 +66,14 @@ bool FlowNotes::add_port(const bpf::PortKey& port, const bpf::Target& target) {
   return ports_.find(port) || ports_.try_put(port, true);
 }
 
-bool FlowNotes::lead(const Flow& flow, const bpf::Target& target, uint16_t seen_port) const {
+bool FlowNotes::lead(const Flow& flow, const bpf::Target& target, uint16_t seen_port, bool is_settled) const {
   bpf::FlowTarget note = flows_.find(bpf::key_of(flow)).value_or(bpf::FlowTarget{});
   if (note.target != target) {
     note = note_for(flow, target, seen_port);
-  } else if (will_last(note)) {
+  } else if (will_last(note) && note.is_settled == is_settled) {
     return true;
   }
+  note.is_settled = is_settled;
   note.noted_at_ms = kernel_ms();
   return flows_.try_put(bpf::key_of(flow), note);
 }
@@ -98,6 +99,23 @@ bool FlowNotes::unmap_if_dropped(const Flow& flow) const {
   const bpf::FlowKey key = bpf::key_of(flow);
   std::optional<bpf::FlowTarget> note = dropped_.find(key) ? flows_.find(key) : std::nullopt;
   return note && std::exchange(note->is_mapped, false) && flows_.try_put(key, *note);
+}
+
+uint32_t FlowNotes::station_of(const Flow& flow) const {
+  return flows_.find(bpf::key_of(flow)).value_or(bpf::FlowTarget{}).station;
+}
+
+void FlowNotes::forget_station(const Flow& flow) const {
+  std::optional<bpf::FlowTarget> note = flows_.find(bpf::key_of(flow));
+  if (note && std::exchange(note->station, 0) != 0) flows_.try_put(bpf::key_of(flow), *note);
+}
+
+void FlowNotes::lead_round_nat(const Flow& flow) const {
+  std::optional<bpf::FlowTarget> note = flows_.find(bpf::key_of(flow));
+  if (!note) return;
+  note->is_mapped = true;
+  note->is_displaced = false;
+  flows_.try_put(bpf::key_of(flow), *note);
 }
 
 std::optional<bpf::Question> FlowNotes::find_question(const Flow& flow, const bpf::Target& target) const {

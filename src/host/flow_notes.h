@@ -45,7 +45,7 @@ class FlowNotes {
   const Links& links();
 
   // Before a packet of the flow is given to the kernel. False if it must not be.
-  bool lead(const Flow& flow, const bpf::Target& target, uint16_t seen_port) const;
+  bool lead(const Flow& flow, const bpf::Target& target, uint16_t seen_port, bool is_settled) const;
   // The same for a flow with no target. Returns for how long it has been doubted, and has reached nobody.
   Duration leave_as_asked(const Flow& flow, bool is_settled, bool is_doubted) const;
   // Its packets then come to the agent, and its target no longer speaks for it. False if it had none.
@@ -54,6 +54,12 @@ class FlowNotes {
   bool is_unsettled(const Flow& flow) const;
   // True if the firewall has dropped a packet that we had mapped. The next ones are left to the host's NAT.
   bool unmap_if_dropped(const Flow& flow) const;
+  // The end of the hardware address to which a UDP flow's datagrams have gone, or 0.
+  uint32_t station_of(const Flow& flow) const;
+  // They may go to another.
+  void forget_station(const Flow& flow) const;
+  // They reach their container without the host's NAT, as a TCP connection's packets do.
+  void lead_round_nat(const Flow& flow) const;
   std::optional<bpf::Question> find_question(const Flow& flow, const bpf::Target& target) const;
   bool has_had_own_server(const Flow& flow) const;
   // The same client's last flow to another port of this target, which could not tell the two apart.

@@ -145,7 +145,8 @@ std::string HostHooks::restore_targets(const WayOut& v4, const WayOut& v6,
   } catch (const std::system_error& error) {
     if (load_once(state_.has_targets) != 0) return error.what();
   }
-  return "";
+  return servers_.missing_module(std::ranges::any_of(
+      services_, [](const Service& one) { return std::ranges::count(one.protocols, Protocol::kUdp) > 0; }));
 }
 
 void HostHooks::list_own_addresses(bool v4, const WayOut& family,

@@ -72,6 +72,7 @@ void HostServers::resume(const Config& config, std::span<Hold> holds) {
 
 void HostServers::set_services(MachineServices services) {
   services_ = std::move(services);
+  index_claimed_sockets();
   const std::scoped_lock lock(mutex_);
   anycast_ = addresses_of(services_.both());
 }
@@ -85,6 +86,15 @@ void HostServers::look(const std::map<unsigned, Device>& devices) {
   own_addresses_.swap(addresses);
 }
 
+std::string HostServers::missing_module(bool serves_udp) {
+  if (!sees_sockets_) sees_sockets_ = UdpListeners().are_shown();
+  if (serves_udp && !sees_sockets_)
+    return "the kernel lacks the module udp_diag, so a UDP server cannot be told from its successor";
+  return sees_nat_ ? ""
+                   : "the kernel lacks the module nf_conntrack_netlink, so a published port's players could "
+                     "reach its last server; load it, and restart the agent";
+}
+
 bool HostServers::is_own(const IpAddress& address) const {
   const std::scoped_lock lock(mutex_);
   return own_addresses_.contains(address);
@@ -92,12 +102,16 @@ bool HostServers::is_own(const IpAddress& address) const {
 
 std::optional<ServerNumber> HostServers::choose(const Flow& flow, FindHold find_hold) {
   const std::optional<ServerRecord> record = server_for_newcomers(bpf::port_of(flow));
-  if (!record) return std::nullopt;
+  if (!record || (!flow.is_tcp() && !record->is_away() && !sees_sockets_)) return std::nullopt;
   const ServerRecord* likely = record->is_named() ? &*record : records_.last_learnt(record->port);
   if (likely != nullptr && has_open_twin(flow, likely->target, find_hold)) return std::nullopt;
   // Both may remember the tuple's last connection for minutes.
   if (notes_.are_in_use()) notes_.forget(flow);
-  if (likely != nullptr && !likely->is_named()) tracked_.forget(flow);
+  if (likely != nullptr && !likely->is_named()) {
+    tracked_.forget(flow);
+    sees_nat_ = tracked_.is_able();
+    if (!sees_nat_) return std::nullopt;
+  }
   if (!flow.is_tcp() && !record->is_named()) show_nat_twins(flow, find_hold);
   return record->is_named() || record->claim != 0 ? number_of(*record) : kServerAsAsked;
 }
@@ -148,8 +162,8 @@ bool HostServers::follow(const Flow& flow, FindHold find_hold) {
     // The kernel cannot tell whose a masqueraded packet is once it has waited for ARP.
     if (const std::optional<TrackedFlow> tracked = tracked_.find(flow)) bind_if_masqueraded(*hold, *tracked);
   }
-  if (!flow.is_tcp()) check_listener(*hold);
-  const std::optional<bpf::Target> target = target_of(*hold);
+  const std::optional<bpf::Target> target =
+      identify(*hold) == Identity::kSame ? target_of(*hold) : std::nullopt;
   if (!target) return false;
   if (!notes_.are_in_use()) return true;
   if (target->origin != Origin::kNone) return lead(*hold, *target);
@@ -165,7 +179,9 @@ bool HostServers::follow(const Flow& flow, FindHold find_hold) {
 
 bool HostServers::lead(const Hold& hold, const bpf::Target& target) {
   const Flow& flow = hold.flow;
-  if (!notes_.lead(flow, target, redirected_.seen_port(hold))) return false;
+  if (!notes_.lead(flow, target, redirected_.seen_port(hold), !flow.is_tcp() && is_settled(hold)))
+    return false;
+  note_witness(hold, target);
   if (target.is_redirect()) {
     if (is_settled(hold) && notes_.unmap_if_dropped(flow)) restore_nat(hold, target);
   } else if (target.device != 0 && flow.is_tcp() && !hold.connecting() && (hold.client_fin || !hold.open())) {
@@ -220,6 +236,7 @@ std::vector<Flow> HostServers::review(std::span<const Hold> holds, FindHold find
   take_learnt(find_hold);
   const Time asked_since = watch_.asked_since();
   take_news();
+  hear_witnesses(find_hold);
   tell_waiting(find_hold, asked_since);
   lead_back(find_hold, asked_since);
   if (now - mended_at_ >= kBetweenMendings) {
@@ -286,13 +303,16 @@ void HostServers::visit_changed(std::span<const Hold> holds, FindHold find_hold)
   moved_ports_.clear();
   has_first_targets_ = false;
   new_claimants_.clear();
+  ended_claims_.clear();
+  listeners_.end_batch();
   list_watched();
 }
 
 void HostServers::review_claim_of(const Hold& hold, FindHold find_hold) {
   if (!claimants_sockets_.empty()) give_to_claimant(hold, find_hold);
   if (has_first_targets_) await_first_target(hold);
-  if (has_successor_at_target(hold)) losses_[hold.id] = {hold.flow, {}};
+  const bool has_ended = hold.server_number == kServerAsAsked && is_of_ended_claim({bpf::port_of(hold.flow)});
+  if (has_ended || has_successor_at_target(hold)) losses_[hold.id] = {hold.flow, {}};
 }
 
 // Whoever listens at its new target is its server.

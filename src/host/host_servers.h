@@ -71,13 +71,19 @@ class HostServers {
   // True once whenever look_at_targets() should be called soon.
   bool take_hurry() { return watch_.take_hurry(); }
 
-  // These two are for the thread that watches the network.
+  // These three are for the thread that watches the network.
   void set_uplinks(uint32_t v4, uint32_t v6) { listeners_.set_uplinks(v4, v6); }
   void look(const std::map<unsigned, Device>& devices);
+  // Why the host must take no players, or an empty string.
+  std::string missing_module(bool serves_udp);
   // This one has a thread of its own, since that one may wait long for the kernel.
   void look_at_targets() { watch_.look(); }
 
  private:
+  // Whether a flow's packet would reach the server that the flow began with. Only kSame lets it pass. kOther
+  // ends the flow, and with kUnknown its client gets errors, but may yet go on.
+  enum class Identity : uint8_t { kSame, kUnknown, kOther };
+
   struct Loss {
     Flow flow;
     Time due;
@@ -88,6 +94,13 @@ class HostServers {
 
     uint64_t claim = 0;
     uint32_t cookie = 0;
+  };
+
+  // Where a claim's server would listen on the host itself.
+  struct ClaimedSocket {
+    IpAddress address;
+    uint64_t claim = 0;
+    bool is_shared = false;
   };
 
   static bool is_settled(const Hold& hold);
@@ -105,14 +118,20 @@ class HostServers {
   bool is_there(const Hold& hold) const { return target_of(hold).has_value(); }
   bool has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const;
   bool is_own(const IpAddress& address) const;
-  void check_listener(Hold& hold);
+  Identity identify(Hold& hold);
+  Identity check_listener(Hold& hold, const Endpoint& server);
+  Identity identify_listener(const Hold& hold, const Endpoint& server, const UdpListener& listener);
+  Identity identify_new_socket(const Hold& hold) const;
+  bool is_claimed_by_another(const Hold& hold, const Endpoint& server, const UdpListener& listener);
+  void index_claimed_sockets();
+  uint64_t claim_of(const Hold& hold) const;
+  bool is_shared(const Hold& hold) const;
   std::optional<ServerRecord> first_target_of(const Hold& hold) const;
   bool follow_first_target(Hold& hold);
   void await_first_target(const Hold& hold);
   void note_claimants_socket(const Hold& hold);
   void give_to_claimant(const Hold& hold, FindHold find_hold);
   void choose_again(Hold& hold);
-  bool may_be_restart(const Hold& hold, const UdpListener& listener) const;
   FlowNotes::Led way_of(const Hold& hold, const bpf::Target& target) const;
   bool lead(const Hold& hold, const bpf::Target& target);
   void restore_nat(const Hold& hold, const bpf::Target& target);
@@ -126,6 +145,8 @@ class HostServers {
   void follow_names(ServerRecord& record) const;
   void follow_backend(ServerRecord& record) const;
   void take_news();
+  void note_witness(const Hold& hold, const bpf::Target& target);
+  void hear_witnesses(FindHold find_hold);
   FlowNotes::Links& new_links() { return new_links_ ? *new_links_ : new_links_.emplace(notes_.links()); }
   void tell_waiting(FindHold find_hold, Time asked_since);
   void end_servers_at(const ReplacedTarget& target);
@@ -134,6 +155,8 @@ class HostServers {
   void note_changed(std::span<const bpf::PortKey> ports);
   void visit_changed(std::span<const Hold> holds, FindHold find_hold);
   void on_claim(ServicePort port, const ClaimedTarget& claim, const ClaimedTarget* last);
+  void end_flows_of_claims(const ClaimedTargets& before);
+  bool is_of_ended_claim(const ServerRecord& record) const;
   bool has_successor_at_target(const Hold& hold) const;
   void review_claim_of(const Hold& hold, FindHold find_hold);
   void on_moved(Hold& hold);
@@ -159,11 +182,16 @@ class HostServers {
   absl::flat_hash_map<IpAddress, std::chrono::steady_clock::time_point> vouched_;
   // When each container was last seen that has gone, until its claims have ended too.
   absl::flat_hash_map<IpAddress, std::chrono::steady_clock::time_point> ended_;
+  // A UDP flow of each container's, until the watch has been told who has answered it.
+  absl::flat_hash_map<IpAddress, Flow> witnesses_;
+  TargetWatch::Addresses witnessed_;
   TargetWatch::Addresses went_unseen_;  // Before this process began to watch.
-  absl::flat_hash_map<bpf::PortKey, ClaimantsSocket> claimants_sockets_;  // Each port's last.
+  absl::flat_hash_map<bpf::PortKey, ClaimantsSocket> claimants_sockets_;                  // Each port's last.
+  absl::flat_hash_map<uint16_t, absl::InlinedVector<ClaimedSocket, 2>> claimed_sockets_;  // By their ports.
   std::bitset<UINT16_MAX + 1> changed_ports_;
   absl::flat_hash_set<bpf::PortKey> moved_ports_;               // Some of their flows have a new target.
   absl::node_hash_map<Endpoint, ClaimedTarget> new_claimants_;  // Of some of their targets.
+  ClaimedTargets ended_claims_;                                 // Since the holds were last visited.
   bool has_changes_ = false;
   bool has_first_targets_ = false;  // Some of those ports may have got one.
   Time mended_at_{};
@@ -178,6 +206,8 @@ class HostServers {
   std::vector<Flow> unreached_;
   Time ends_due_{};
 
+  std::atomic<bool> sees_sockets_ = UdpListeners().are_shown();
+  std::atomic<bool> sees_nat_ = true;
   mutable std::mutex mutex_;  // For these two.
   std::vector<IpAddress> anycast_;
   absl::flat_hash_set<IpAddress> own_addresses_;

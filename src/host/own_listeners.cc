@@ -26,11 +26,20 @@ OwnListeners::Found OwnListeners::find(const Endpoint& server) {
   return found->second;
 }
 
-bool OwnListeners::has_socket_of(const Hold& hold, const Endpoint& client, uint16_t port) {
+const std::vector<UdpListener>& OwnListeners::all_at(uint16_t port) {
   const auto [found, is_new] = at_ports_.try_emplace(port);
   if (is_new) found->second = listeners_.all_at(port);
-  return std::ranges::any_of(found->second, [&](const UdpListener& one) {
-    return one.cookie == hold.udp.socket || one.peer == client;
+  return found->second;
+}
+
+bool OwnListeners::has_socket_of(const Hold& hold, const Endpoint& client, uint16_t port) {
+  return std::ranges::count(all_at(port), hold.udp.socket, &UdpListener::cookie) > 0 ||
+         is_connected_to(hold, client, port);
+}
+
+bool OwnListeners::is_connected_to(const Hold& hold, const Endpoint& client, uint16_t port) {
+  return std::ranges::any_of(all_at(port), [&](const UdpListener& one) {
+    return one.peer == client && one.user == hold.udp.sockets_user;
   });
 }
 
@@ -39,23 +48,29 @@ void OwnListeners::end_batch() {
   at_ports_.clear();
 }
 
-void OwnListeners::meet_group(const Endpoint& server, const UdpListener& listener) {
+void OwnListeners::meet_group(const Group& group, uint16_t port, const UdpListener& listener) {
   constexpr size_t kLargestGroup = 1024;
-  absl::flat_hash_set<uint32_t>& group = groups_[server];
-  if (group.contains(listener.cookie) || !group_lists_.take(clock_now())) return;
-  const std::vector<UdpListener> all = listeners_.unconnected_at(server.port);
-  if (group.size() > kLargestGroup ||
-      std::ranges::none_of(all, [&](const UdpListener& one) { return group.contains(one.cookie); }))
-    group.clear();
-  group.insert(listener.cookie);
-  for (const UdpListener& one : all) {
-    if (one.address == listener.address) group.insert(one.cookie);
-  }
+  absl::flat_hash_set<uint32_t>& cookies = groups_[{group.asked, group.is_claimed}];
+  if (cookies.contains(listener.cookie) || !group_lists_.take(clock_now())) return;
+  std::vector<UdpListener> all = listeners_.unconnected_at(port);
+  std::erase_if(all, [&](const UdpListener& one) { return !one.is_beside(listener); });
+  if (cookies.size() > kLargestGroup ||
+      std::ranges::none_of(all, [&](const UdpListener& one) { return cookies.contains(one.cookie); }))
+    cookies.clear();
+  cookies.insert(listener.cookie);
+  for (const UdpListener& one : all) cookies.insert(one.cookie);
 }
 
-bool OwnListeners::are_one_group(const Endpoint& server, uint32_t cookie, uint32_t other) const {
-  const auto group = groups_.find(server);
-  return group != groups_.end() && group->second.contains(cookie) && group->second.contains(other);
+bool OwnListeners::are_one_group(const Group& group, uint32_t cookie, uint32_t other) const {
+  if (cookie == other) return true;
+  const auto found = groups_.find(std::pair(group.asked, group.is_claimed));
+  return found != groups_.end() && found->second.contains(cookie) && found->second.contains(other);
+}
+
+bool OwnListeners::has_stranger_beside(const Group& group, uint16_t port, const UdpListener& listener) {
+  return std::ranges::any_of(all_at(port), [&](const UdpListener& one) {
+    return one.is_beside(listener) && !are_one_group(group, listener.cookie, one.cookie);
+  });
 }
 
 }  // namespace ff

@@ -32,20 +32,31 @@ class OwnListeners {
   // Whether the hold's socket is still open, or one that is connected to its client. Several may share a
   // port.
   bool has_socket_of(const Hold& hold, const Endpoint& client, uint16_t port);
-  // Those two keep their answers for one batch of packets.
+  bool is_connected_to(const Hold& hold, const Endpoint& client, uint16_t port);
+  // Those keep their answers for one batch of packets.
   void end_batch();
 
-  // Sockets that have listened on a port side by side are one server's workers.
-  void meet_group(const Endpoint& server, const UdpListener& listener);
-  bool are_one_group(const Endpoint& server, uint32_t cookie, uint32_t other) const;
+  // One user's sockets that have listened side by side are one server's workers. A port's claimant has others
+  // than the server whose players came with no claim.
+  struct Group {
+    Endpoint asked;
+    bool is_claimed = false;
+  };
+  void meet_group(const Group& group, uint16_t port, const UdpListener& listener);
+  bool are_one_group(const Group& group, uint32_t cookie, uint32_t other) const;
+  // Whether Linux may give the listener's datagrams to a socket that is not of its group.
+  bool has_stranger_beside(const Group& group, uint16_t port, const UdpListener& listener);
 
  private:
+  const std::vector<UdpListener>& all_at(uint16_t port);
+
   bpf::HostState& state_;
   UdpListeners listeners_;
   std::array<std::atomic<uint32_t>, 2> uplinks_{};  // By whether they are IPv4's.
   absl::flat_hash_map<Endpoint, Found> found_;
   absl::flat_hash_map<uint16_t, std::vector<UdpListener>> at_ports_;
-  absl::flat_hash_map<Endpoint, absl::flat_hash_set<uint32_t>> groups_;
+  // By what the players ask, and whether they have a claim.
+  absl::flat_hash_map<std::pair<Endpoint, bool>, absl::flat_hash_set<uint32_t>> groups_;
   TokenBucket group_lists_{20,
                            20};  // Each takes milliseconds. A group that gets none is met at its next flow.
 };

@@ -10,6 +10,7 @@ void HostServers::name(const NamedTargets& named) {
   load();
   const NamedTargets before = std::exchange(named_, named);
   list_watched();
+  index_claimed_sockets();
   const bool is_first = !std::exchange(is_named_, true);
   if (is_first) {
     notes_.take_over();
@@ -18,6 +19,7 @@ void HostServers::name(const NamedTargets& named) {
     went_unseen_ = watch_.start(watched_);
   }
   take_news();
+  end_flows_of_claims(before.of_ended_claims);
   note_changed(records_.change_each([this](ServerRecord& record) {
     const bpf::Target earlier = record.target;
     follow_names(record);
@@ -36,6 +38,37 @@ void HostServers::name(const NamedTargets& named) {
   }
   if (is_first) new_claimants_.clear();
   forget_ended_containers();
+}
+
+void HostServers::end_flows_of_claims(const ClaimedTargets& before) {
+  for (const auto& [port, claim] : named_.of_ended_claims) {
+    if (const auto known = before.find(port); known != before.end() && known->second == claim) continue;
+    ended_claims_[port] = claim;
+    note_changed(std::array{bpf::PortKey{{.port = port.port}}});
+  }
+  if (ended_claims_.empty()) return;
+  records_.change_each([this](ServerRecord& record) { record.is_gone |= is_of_ended_claim(record); });
+}
+
+// A port may also have players of the backend's own server, who came before the claim or after its lapse.
+bool HostServers::is_of_ended_claim(const ServerRecord& record) const {
+  if (ended_claims_.empty() || record.port.is_tcp != 0) return false;
+  const uint16_t port = record.port.end.port;
+  const std::vector<Service>& services = services_.in_force;
+  const Endpoint& server = record.target.origin != Origin::kNone ? record.target.server : record.port.end;
+  const auto is_its_socket = [&](const Endpoint& target) {
+    return record.is_away() ? target == server : target.port == server.port && is_own(target.address);
+  };
+  for (ServiceId service = 0; service < kMaxServices; ++service) {
+    const auto ended = ended_claims_.find({service, port});
+    if (ended == ended_claims_.end()) continue;
+    // The claim may have ended because its port has left the service.
+    if (service < services.size() && has_port(services[service], port) && service_of(record.port) != service)
+      continue;
+    if (record.claim == ended->second.server || std::ranges::any_of(ended->second.targets, is_its_socket))
+      return true;
+  }
+  return false;
 }
 
 // For one that is new or has changed.
@@ -59,8 +92,7 @@ void HostServers::on_claim(ServicePort port, const ClaimedTarget& claim, const C
   }
 }
 
-// The claim book ends the flows of a target's last claimant, but forgets a claim that lapsed long ago. Nor
-// can it tell apart servers that give no name, so a flow that has found its target closed ends too.
+// The claim book ends the flows of a target's last claimant, but forgets a claim that lapsed long ago.
 bool HostServers::has_successor_at_target(const Hold& hold) const {
   if (new_claimants_.empty()) return false;
   const ServerRecord* own = records_.find(bpf::port_of(hold.flow), hold.server_number);

@@ -82,6 +82,8 @@ void HostServers::on_displaced(Hold& hold, const bpf::FlowNews& news) {
     const std::optional<TrackedFlow> tracked = is_still_published ? std::nullopt : tracked_.find(flow);
     if (!tracked || !tracked->is_masqueraded()) tracked_.forget(flow);
     if (!length || (*length < kFirewallReloadsWithin && !is_still_published)) return;
+    if (own.origin == Origin::kLearnt && own.device != 0 && notes_.links().contains(own.server.address))
+      return notes_.lead_round_nat(flow);  // Its container is watched.
     unreached_.push_back(flow);
     hold.count_error(to_seconds(clock_now()));
   }
@@ -97,6 +99,7 @@ void HostServers::lead_back(FindHold find_hold, Time asked_since) {
     const Hold* hold = find_hold(flow);
     if (hold == nullptr || hold->id != one.first) return true;
     const std::optional<bpf::Target> target = target_of(*hold);
+    notes_.forget_station(flow);
     target ? restore_nat(*hold, *target) : unreached_.push_back(flow);
     return true;
   });
@@ -109,6 +112,7 @@ void HostServers::bind(Hold& hold, const bpf::Target& target) {
   const std::optional<ServerNumber> number =
       number_of({.port = port, .target = target, .claim = known != nullptr ? known->claim : 0});
   number ? hold.name_server(*number) : void(losses_[hold.id] = {hold.flow, {}});
+  note_witness(hold, target);
 }
 
 }  // namespace ff

@@ -1,37 +1,133 @@
-// The part of HostServers that knows a UDP server on the host itself by its socket.
+// The part of HostServers that says whether a flow still has its server. It knows a UDP server on the host
+// itself by its socket.
 #include "control/claim_request.h"
 #include "host/host_servers.h"
 
 namespace ff {
+namespace {
+
+bool knows_socket(const Hold& hold) {
+  return hold.udp.socket != UdpHold::kNoSocketYet && hold.udp.socket != UdpHold::kUnknownSocket;
+}
+
+}  // namespace
 
 using bpf::Origin;
 
-// Ends a UDP flow whose datagram would reach the socket of its server's successor.
-void HostServers::check_listener(Hold& hold) {
+// A container that is silent or has gone has no target. A TCP connection cannot pass to another socket.
+HostServers::Identity HostServers::identify(Hold& hold) {
+  if (hold.flow.is_tcp()) return is_there(hold) ? Identity::kSame : Identity::kUnknown;
   UdpHold& udp = hold.udp;
   if (udp.socket == UdpHold::kNoSocketYet && is_settled(hold)) udp.socket = UdpHold::kUnknownSocket;
-  const bool knows_socket = udp.socket != UdpHold::kNoSocketYet && udp.socket != UdpHold::kUnknownSocket;
-  if (!knows_socket && target_of(hold) == bpf::Target{}) choose_again(hold);
+  if (!knows_socket(hold) && target_of(hold) == bpf::Target{}) choose_again(hold);
   const std::optional<bpf::Target> target = target_of(hold);
-  if (!target || (target->origin != Origin::kNone && !target->is_local)) return;
-  const Endpoint& server = target->is_local ? target->server : hold.flow.service;
+  if (!target) return Identity::kUnknown;
+  if (target->origin != Origin::kNone && !target->is_local) return Identity::kSame;
+  const Identity identity = check_listener(hold, target->is_local ? target->server : hold.flow.service);
+  if (identity == Identity::kOther) hold.lose_server();
+  if (identity == Identity::kUnknown) unreached_.push_back(hold.flow);
+  return identity;
+}
+
+// It also notes the socket in the hold, and which sockets the kernel may give the flow to by itself.
+HostServers::Identity HostServers::check_listener(Hold& hold, const Endpoint& server) {
+  if (!sees_sockets_) return Identity::kOther;  // It would stay unknown for good.
+  UdpHold& udp = hold.udp;
+  const Endpoint client = redirected_.client_of(hold);
   const auto [sockets_met, listener] = listeners_.find(server);
-  if (listener && hold.server_number == kServerAsAsked) listeners_.meet_group(server, *listener);
-  if ((!listener || (knows_socket && listener->cookie != udp.socket)) && first_target_of(hold) &&
-      !listeners_.has_socket_of(hold, redirected_.client_of(hold), server.port) && follow_first_target(hold))
-    return;
-  if (listener && listener->cookie != udp.socket) {
-    if (!knows_socket || may_be_restart(hold, *listener) ||
-        listeners_.are_one_group(server, udp.socket, listener->cookie)) {
-      udp.sockets_user = listener->user;
-      udp.socket = listener->cookie;
-    } else if (!listeners_.has_socket_of(hold, redirected_.client_of(hold), server.port)) {
-      return hold.lose_server();
+  if ((!listener || (knows_socket(hold) && listener->cookie != udp.socket)) && first_target_of(hold) &&
+      !listeners_.has_socket_of(hold, client, server.port) && follow_first_target(hold))
+    return Identity::kSame;
+  if (listener) {
+    if (const Identity identity = identify_listener(hold, server, *listener); identity != Identity::kSame) {
+      if (listeners_.is_connected_to(hold, client, server.port)) return Identity::kSame;
+      udp.sockets_met = 0;
+      // The other socket may close again.
+      return listeners_.has_socket_of(hold, client, server.port) ? Identity::kUnknown : identity;
     }
+    udp.sockets_user = listener->user;
+    udp.socket = listener->cookie;
+    note_claimants_socket(hold);
   }
-  if (listener && listener->cookie == udp.socket) note_claimants_socket(hold);
   // Until then its datagrams keep coming to the agent.
   if (udp.socket != UdpHold::kNoSocketYet) udp.sockets_met = sockets_met;
+  return Identity::kSame;
+}
+
+HostServers::Identity HostServers::identify_listener(const Hold& hold, const Endpoint& server,
+                                                     const UdpListener& listener) {
+  if (knows_socket(hold) && listener.user != hold.udp.sockets_user) return Identity::kOther;
+  const OwnListeners::Group group{hold.flow.service, claim_of(hold) != 0};
+  const ClaimedTarget* claim = claim_on(bpf::port_of(hold.flow));
+  const bool is_contested = is_claimed_by_another(hold, server, listener);
+  // A claim with a name vouches for its server's sockets, so they need not be listed.
+  if (is_contested ? !knows_socket(hold) : !group.is_claimed || (claim != nullptr && claim->is_nameless))
+    listeners_.meet_group(group, server.port, listener);
+  if (!knows_socket(hold)) return Identity::kSame;
+  if (!listeners_.are_one_group(group, hold.udp.socket, listener.cookie))
+    return is_contested ? Identity::kOther : identify_new_socket(hold);
+  return is_contested && listeners_.has_stranger_beside(group, server.port, listener) ? Identity::kUnknown
+                                                                                      : Identity::kSame;
+}
+
+// One of the same user's, to which no other server's claim leads. A backend may restart, but a match is the
+// same only by what its claim says. The claim book hears of a process's end too late.
+HostServers::Identity HostServers::identify_new_socket(const Hold& hold) const {
+  if (claim_of(hold) == 0) return Identity::kSame;
+  const ClaimedTarget* claim = claim_on(bpf::port_of(hold.flow));
+  if (claim == nullptr) return is_shared(hold) ? Identity::kSame : Identity::kUnknown;
+  if (claim->is_nameless && !claim->is_shared) return Identity::kOther;
+  return claim->processes.empty() || std::ranges::any_of(claim->processes, is_running) ? Identity::kSame
+                                                                                       : Identity::kOther;
+}
+
+// A wildcard socket hears the same port of every service, and any claim may name a socket as its target.
+bool HostServers::is_claimed_by_another(const Hold& hold, const Endpoint& server,
+                                        const UdpListener& listener) {
+  const uint64_t own = claim_of(hold);
+  const bpf::PortKey port = bpf::port_of(hold.flow);
+  if (const ClaimedTarget* claim = claim_on(port); claim != nullptr && claim->server != own) {
+    // It came after the flow, so the socket is the claimant's unless that listens elsewhere.
+    const std::optional<bpf::Target> named = target_among(claim->targets, port, Origin::kClaim);
+    if (!named || (named->is_local && named->server.port == server.port)) return true;
+  }
+  const auto claimed = claimed_sockets_.find(server.port);
+  if (claimed == claimed_sockets_.end()) return false;
+  const bool shares = is_shared(hold);
+  return std::ranges::any_of(claimed->second, [&](const ClaimedSocket& one) {
+    if (one.claim == own || (one.is_shared && (shares || own == 0))) return false;
+    const std::optional<UdpListener> its = listeners_.find({one.address, server.port}).listener;
+    return its && its->is_beside(listener);
+  });
+}
+
+// All claims with no target of their own have the backend's, if it has one, and so share that.
+void HostServers::index_claimed_sockets() {
+  claimed_sockets_.clear();
+  for (const auto& [port, claim] : named_.of_claims) {
+    if (port.service >= services_.in_force.size() || !has_udp(port)) continue;
+    for (const Endpoint& target : claim.targets) {
+      if (is_own(target.address))
+        claimed_sockets_[target.port].push_back({target.address, claim.server, claim.is_shared});
+    }
+    if (!claim.targets.empty() || named_.of_backends.contains(port.service)) continue;
+    for (const IpAddress& address : services_.in_force[port.service].addresses)
+      claimed_sockets_[port.port].push_back({address, claim.server, claim.is_shared});
+  }
+}
+
+// 0 if it began with none.
+uint64_t HostServers::claim_of(const Hold& hold) const {
+  const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  return record != nullptr ? record->claim : 0;
+}
+
+bool HostServers::is_shared(const Hold& hold) const {
+  const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  if (record == nullptr) return false;
+  if (const ClaimedTarget* claim = claim_on(record->port)) return claim->is_shared;
+  return record->target.origin == Origin::kSetting ||
+         (record->target.origin == Origin::kClaim && !record->has_target_alone);
 }
 
 // The one that a UDP flow's own claim or backend has named since the flow began with none.
@@ -84,6 +180,10 @@ void HostServers::give_to_claimant(const Hold& hold, FindHold find_hold) {
   };
   if (claim == nullptr || std::ranges::none_of(anycast_, has_heard_claims_player)) return;
   ServerRecord record = own != nullptr ? *own : ServerRecord{port};
+  // The claim's player may have gone to another socket than the one that was found.
+  const Endpoint& server = record.target.is_local ? record.target.server : port.end;
+  const std::optional<UdpListener> listener = listeners_.find(server).listener;
+  if (listener && listeners_.has_stranger_beside({port.end}, server.port, *listener)) return;
   record.claim = claim->server;
   Hold* same = find_hold(hold.flow);
   if (const std::optional<ServerNumber> number = number_of(record); number && same == &hold)
@@ -97,28 +197,6 @@ void HostServers::choose_again(Hold& hold) {
                                  : next->claim == 0 || hold.server_number != kServerAsAsked))
     return;
   if (const std::optional<ServerNumber> number = number_of(*next)) hold.name_server(*number);
-}
-
-// Whether a new socket may be the flow's own server's. The claim book hears of a process's end too late.
-bool HostServers::may_be_restart(const Hold& hold, const UdpListener& listener) const {
-  if (listener.user != hold.udp.sockets_user) return false;
-  const bpf::PortKey port = bpf::port_of(hold.flow);
-  const ClaimedTarget* claim = claim_on(port);
-  const ServerRecord* record = records_.find(port, hold.server_number);
-  const uint64_t server = record != nullptr ? record->claim : 0;
-  const bpf::Target own = target_of(hold).value_or(bpf::Target{});
-  const auto names_target = [&](const auto& other) {
-    const ClaimedTarget& next = other.second;
-    return next.server != server && std::ranges::count(next.targets, own.server) > 0 && !next.is_shared &&
-           has_udp(other.first);
-  };
-  if (claim == nullptr)
-    return own.origin != Origin::kClaim || std::ranges::none_of(named_.of_claims, names_target);
-  if (server == claim->server)
-    return claim->processes.empty() || std::ranges::any_of(claim->processes, is_running);
-  // The claim came after the flow, so the socket is the claimant's unless that listens elsewhere.
-  const std::optional<bpf::Target> named = target_among(claim->targets, port, Origin::kClaim);
-  return named && !(named->is_local && named->server.port == (own.is_local ? own.server : port.end).port);
 }
 
 }  // namespace ff

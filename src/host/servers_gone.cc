@@ -56,6 +56,7 @@ void HostServers::take_news() {
     if (news.kind == TargetNews::Kind::kGone) {
       end_servers_at({news.address, news.last_seen});
       gone_.push_back(news);
+      witnessed_.erase(news.address);
     }
     if (news.kind != TargetNews::Kind::kSilent || !watched_.contains(news.address)) continue;
     silent_[news.address] = clock_now();
@@ -64,6 +65,30 @@ void HostServers::take_news() {
     });
   }
   if (!all.empty()) forget_ended_containers();
+}
+
+void HostServers::note_witness(const Hold& hold, const bpf::Target& target) {
+  if (!hold.flow.is_tcp() && !target.is_local && !target.hides_player() &&
+      !witnessed_.contains(target.server.address))
+    witnesses_.try_emplace(target.server.address, hold.flow);
+}
+
+// The watch may be held up until the next container has the address. Before a flow's answer, its datagrams
+// may have gone to a hardware address that was out of date.
+void HostServers::hear_witnesses(FindHold find_hold) {
+  if (witnesses_.empty()) return;
+  absl::erase_if(witnesses_, [&](const auto& one) {
+    const auto& [address, flow] = one;
+    const Hold* hold = find_hold(flow);
+    const std::optional<bpf::Target> target = hold != nullptr ? target_of(*hold) : std::nullopt;
+    if (!target || target->server.address != address) return true;
+    if (!is_settled(*hold)) return notes_.links().contains(address);
+    if (const uint32_t station = notes_.station_of(flow); station != 0) {
+      watch_.recall(address, station);
+      witnessed_.insert(address);
+    }
+    return true;
+  });
 }
 
 // A backend's next container is the same server, restarted. A later claim may be the next container's.
@@ -115,6 +140,7 @@ void HostServers::list_watched() {
   if (addresses == watched_) return;
   absl::erase_if(silent_, [&](const auto& one) { return !addresses.contains(one.first); });
   absl::erase_if(new_links(), [&](const auto& one) { return !addresses.contains(one.first); });
+  absl::erase_if(witnessed_, [&](const IpAddress& one) { return !addresses.contains(one); });
   watched_ = addresses;
   watch_.watch(std::move(addresses));
 }

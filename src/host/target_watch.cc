@@ -42,6 +42,7 @@ TargetWatch::Addresses TargetWatch::start(const Addresses& addresses) {
 
 void TargetWatch::watch(Addresses addresses) {
   const std::scoped_lock lock(mutex_);
+  absl::erase_if(recalled_, [&](const auto& one) { return !addresses.contains(one.first); });
   wanted_ = std::move(addresses);
   is_in_hurry_ = true;
 }
@@ -50,6 +51,17 @@ void TargetWatch::expect(const IpAddress& address) {
   const std::scoped_lock lock(mutex_);
   expected_.insert(address);
   is_in_hurry_ = true;
+}
+
+void TargetWatch::recall(const IpAddress& address, uint32_t station) {
+  const std::scoped_lock lock(mutex_);
+  recalled_[address] = {station, std::chrono::steady_clock::now()};
+}
+
+std::optional<TargetWatch::Recalled> TargetWatch::take_recalled(const IpAddress& address) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = recalled_.extract(address);
+  return found ? std::optional(found.mapped()) : std::nullopt;
 }
 
 void TargetWatch::ask_soon(const IpAddress& address) {
@@ -83,6 +95,7 @@ std::vector<TargetNews> TargetWatch::take_to_forget() {
 
 void TargetWatch::look() {
   if (!is_started_) return;
+  const Time began = clock_now();
   take_wishes();
   // Linux would send the next container's packets to the last one's hardware address.
   for (const TargetNews& gone : take_to_forget()) netlink_.forget_neighbour(gone.device, gone.address);
@@ -110,7 +123,7 @@ void TargetWatch::look() {
   // A container answers at once.
   calls_->read_answers(std::bind_front(&TargetWatch::on_answer, this, Sign::kAnswer));
   introduce_host(*calls_, devices);
-  asked_since_ = now - kBetweenUnansweredCalls;
+  asked_since_ = began - kBetweenUnansweredCalls;
   save();
 }
 
@@ -166,6 +179,13 @@ bool TargetWatch::identify(Server& server, const HardwareAddress& heard) {
   Station& station = server.station;
   const unsigned link = find_link(station, heard);
   const bool is_another = station.is_known && heard != station.hardware_address;
+  const std::optional<Recalled> recalled = take_recalled(station.address);
+  if (recalled && !station.is_known && link != 0 &&
+      std::memcmp(&recalled->station, Bytes(heard).last(sizeof(uint32_t)).data(), sizeof(uint32_t)) != 0) {
+    server.seen_at = recalled->at;
+    server.told.reset();
+    note_gone(server);
+  }
   // A link may also lead to a bridge with several containers, so the new address must be its end's own.
   if (is_another && link != 0 && link == station.link &&
       netlink_.find_peers_hardware_address(link) == heard) {
@@ -302,6 +322,7 @@ void TargetWatch::ask(Server& server, const std::map<unsigned, Device>& devices,
 void TargetWatch::note_gone(Server& server) {
   Station& station = server.station;
   tell(server, TargetNews::Kind::kGone);
+  take_recalled(station.address);
   station = {.address = station.address, .device = station.device, .sign = station.sign};
   server.is_link_down = false;
   is_saved_ = false;

@@ -46,6 +46,8 @@ class TargetWatch {
   void watch(Addresses addresses);
   // A claim vouches for it, so its silence so far does not count.
   void expect(const IpAddress& address);
+  // Players have been answered there, by a container whose hardware address ends so.
+  void recall(const IpAddress& address, uint32_t station);
   void ask_soon(const IpAddress& address);
   // True once after one of these has given look() something to do.
   bool take_hurry() { return std::exchange(is_in_hurry_, false); }
@@ -85,7 +87,13 @@ class TargetWatch {
     std::optional<TargetNews::Kind> told{};
   };
 
+  struct Recalled {
+    uint32_t station = 0;
+    std::chrono::steady_clock::time_point at;
+  };
+
   void take_wishes();
+  std::optional<Recalled> take_recalled(const IpAddress& address);
   std::vector<TargetNews> take_to_forget();
   void on_answer(Sign sign, const NeighbourAnswer& answer);
   void introduce_host(const NeighbourCalls& calls, const std::map<unsigned, Device>& devices);
@@ -118,6 +126,7 @@ class TargetWatch {
   std::optional<Addresses> wanted_;
   Addresses expected_;
   Addresses due_;
+  absl::flat_hash_map<IpAddress, Recalled> recalled_;
   std::vector<TargetNews> news_;
   std::vector<TargetNews> to_forget_;
   std::atomic<Time> asked_since_{};

@@ -5,7 +5,6 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 #include <netinet/in.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -143,8 +142,6 @@ void TrackedFlows::forget(const Flow& flow) {
   const int error = ask(ConntrackMessage(IPCTNL_MSG_CT_DELETE, NLM_F_ACK, flow).header());
   if (error != EINVAL && error != EOPNOTSUPP && error != EPERM && error != EBADF) return;
   is_able_ = false;
-  spdlog::warn(
-      "without nf_conntrack_netlink, a client that keeps its port may reach a published port's last server");
 }
 
 void TrackedFlows::restore(const Flow& flow, const Flow& at_server) {

@@ -26,8 +26,18 @@ void UdpListeners::ask(const inet_diag_req_v2& request, uint16_t flags,
     found.push_back({facts.id.idiag_cookie[0],
                      facts.idiag_uid,
                      {peer, ntohs(facts.id.idiag_dport)},
-                     std::to_array(facts.id.idiag_src)});
+                     std::to_array(facts.id.idiag_src),
+                     facts.idiag_family == AF_INET});
   });
+}
+
+bool UdpListeners::are_shown() const {
+  const Descriptor own(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  sockaddr_in address{.sin_family = AF_INET};
+  socklen_t size = sizeof(address);
+  checked(bind(own.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+  checked(getsockname(own.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+  return !all_at(ntohs(address.sin_port)).empty();
 }
 
 // This question has the ends of a datagram, and the next one those of a socket.

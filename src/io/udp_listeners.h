@@ -17,12 +17,20 @@ struct UdpListener {
   uint32_t user = 0;
   Endpoint peer;                      // It has a port if it is connected.
   std::array<uint32_t, 4> address{};  // As it is bound.
+  bool is_v4 = false;
+
+  // Linux may give a datagram to either.
+  bool is_beside(const UdpListener& other) const {
+    return peer.port == 0 && user == other.user && address == other.address && is_v4 == other.is_v4;
+  }
 };
 
 class UdpListeners {
  public:
   UdpListeners();
 
+  // It opens a socket, and looks for that.
+  bool are_shown() const;
   // One that takes new clients' datagrams there, if they come in by that device.
   std::optional<UdpListener> find(const Endpoint& server, uint32_t device = 0) const;
   // At any address. These are slow, and the first is slower by as much as it finds more.

@@ -74,6 +74,19 @@ namespace ff::bpf {
   return !is_players || learn(hand.flow, hand.target, station);
 }
 
+// For a datagram to a named target. The agent may not yet know which container is there.
+[[gnu::noinline]] static inline int noting_station(__sk_buff* skb, Hand& hand) {
+  const SkbHeaders& packet = hand.packet;
+  skb->tc_index = kTurnedAway;
+  if (!hand.has_ends || packet.is_error) return TC_ACT_UNSPEC;
+  hand.peer = peer_of(packet.source, packet.destination, false, false);
+  const Question* question = find_question(hand.peer);
+  if (question == nullptr) return TC_ACT_UNSPEC;
+  hand.flow = {packet.source, question->asked};
+  if (FlowTarget* known = find_flow_target(hand.flow)) known->station = Skb(skb, packet).read_station();
+  return TC_ACT_UNSPEC;
+}
+
 // The host answers a packet that we have kept from a socket as if its port were closed.
 [[gnu::noinline]] static inline bool refuses_misled(const SkbHeaders& packet) {
   WatchedPacket* in_hand = watched.find(0);

@@ -60,6 +60,7 @@ struct Hand {
   int verdict;
   bool has_target;
   bool lacks_target;
+  bool lacks_station;
   bool is_routine;
   bool is_tied;         // See tying().
   bool has_met_lookup;  // The program at socket lookups has run. It ends with the agent.

@@ -82,7 +82,7 @@ struct FlowTarget {
   Target target;
   uint32_t noted_at_ms = 0;
   bool is_mapped = false;     // Or the host's own NAT still leads the client's packets there.
-  bool is_settled = false;    // It has no target, and has been answered.
+  bool is_settled = false;    // It has been answered.
   bool is_doubted = false;    // It has no target yet, and its port's last one is not there.
   bool is_displaced = false;  // The host's NAT has led its last packet to another server.
   uint32_t since_ms = 0;      // Of either of those two.

@@ -17,6 +17,7 @@ constexpr uint32_t kSeen = 0x7fa0;
 // A player's packet to which we have given another destination, a local one or a container's.
 constexpr uint32_t kTurnedLocally = 0x7fa1;
 constexpr uint32_t kTurnedAway = 0x7fa2;
+constexpr uint32_t kTurnedAwayAtFirst = 0x7fa8;  // Its flow has yet to note which container hears it.
 // A copy of a reply for netfilter, before and after it has come in. It must not leave the host.
 constexpr uint32_t kToShow = 0x7fa3;
 constexpr uint32_t kShown = 0x7fa4;

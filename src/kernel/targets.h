@@ -60,6 +60,12 @@ inline bool is_same_server(const FlowTarget& known, const Target& target, uint32
           (station != 0 && station == known.station && target_links.find(first.server.address) != nullptr));
 }
 
+// It may be the next container's, so the flow waits until the agent has asked that address again.
+inline bool has_new_station(const FlowKey& flow, const FlowTarget& known, uint32_t station) {
+  return flow.is_tcp == 0 && known.is_settled && known.station != 0 && station != 0 &&
+         station != known.station;
+}
+
 // For a packet that the host's NAT has led to `target`. True if its flow began at another server, whose port
 // has since been given away.
 [[gnu::noinline]] static inline bool is_displaced(const FlowKey& flow, const Target& target,
@@ -71,7 +77,7 @@ inline bool is_same_server(const FlowTarget& known, const Target& target, uint32
     // Only the agent knows whether that was an earlier flow of the tuple's, and it gets the next datagram.
     if (known == nullptr) return flow.is_tcp == 0 && add_targeted_port(flow);
     if (!known->is_settled) return false;
-  } else if (is_same_server(*known, target, station)) {
+  } else if (is_same_server(*known, target, station) && !has_new_station(flow, *known, station)) {
     known->station = station;
     known->is_displaced = false;
     return false;

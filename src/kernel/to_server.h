@@ -67,6 +67,7 @@ BPF_MAP(tickets, FlowKey, Ticket, BPF_MAP_TYPE_LRU_HASH, 8 * kRecent);
                static_cast<uint16_t>(known->seen_port)};
   hand.flow.client = as_seen(hand.flow.client, known->seen_port);
   hand.has_target = true;
+  hand.lacks_station = !is_learnt && hand.flow.is_tcp == 0 && (!known->is_settled || known->station == 0);
   if (!known->is_mapped && !(is_error && !target.is_local)) return;
   // Netfilter would track one direction alone, or still has the flow as its own NAT has made it.
   hand.turn.step = is_learnt == target.is_local ? Step::kUntracked
@@ -108,7 +109,7 @@ inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& pla
 [[gnu::noinline]] static inline void turning(__sk_buff* skb, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   hand.turn = {.is_local = true};
-  hand.has_target = false;
+  hand.has_target = hand.lacks_station = false;
   if (hand.has_ends) {
     hand.flow = {packet.source, packet.destination, packet.is_tcp()};
     hand.turn.to = packet.destination;
@@ -121,7 +122,7 @@ inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& pla
   }
   if (packet.is_fragment) share_turn(hand);
   if (hand.turn.step == Step::kNone) return;
-  skb->tc_index = hand.turn.is_local ? kTurnedLocally : kTurnedAway;
+  skb->tc_index = hand.turn.is_local ? kTurnedLocally : hand.lacks_station ? kTurnedAwayAtFirst : kTurnedAway;
   apply_turn(skb, hand, false);
 }
 
@@ -140,7 +141,8 @@ inline Ticket* find_ticket(const __sk_buff* skb, Hand& hand, const Endpoint& pla
 }
 
 inline bool is_players_packet(const __sk_buff* skb) {
-  return skb->tc_index >= kAsIs || skb->tc_index == kTurnedLocally || skb->tc_index == kTurnedAway;
+  return skb->tc_index >= kAsIs || skb->tc_index == kTurnedLocally || skb->tc_index == kTurnedAway ||
+         skb->tc_index == kTurnedAwayAtFirst;
 }
 
 inline bool has_had_server(const FlowKey& flow) {
@@ -155,7 +157,8 @@ inline bool has_had_server(const FlowKey& flow) {
   if (!hand.has_ends || packet.is_error) return;
   const bool is_turned = skb->tc_index < kAsIs;
   hand.flow = {packet.source, packet.destination, packet.is_tcp()};
-  hand.peer = peer_of(packet.source, packet.destination, packet.is_tcp(), skb->tc_index != kTurnedAway);
+  hand.peer = peer_of(packet.source, packet.destination, packet.is_tcp(),
+                      !is_turned || skb->tc_index == kTurnedLocally);
   Question* question = is_turned || !packet.is_tcp() ? find_question(hand.peer) : nullptr;
   if (is_turned && question == nullptr) return;
   if (is_turned) {

@@ -56,6 +56,11 @@ def is_claimed(lab: Lab, port: int) -> bool:
     return any(row["port"] == port for row in json.loads(listed))
 
 
+def let_lapse(lab: Lab, port: int, owner: str) -> None:
+    claim(lab, port, [], *([f"--owner={owner}"] if owner else []), ttl_s=1)
+    wait_until(lambda: not is_claimed(lab, port), "the claim lapses")
+
+
 @contextlib.contextmanager
 def backend_target(lab: Lab, targets: list[str]) -> Iterator[None]:
     config = Path(lab.backend(0, 0)["config"])

@@ -121,17 +121,23 @@ def test_so_are_they_if_it_only_sends_from_its_new_address(lab: Lab) -> None:
         wait_until(is_told, "a reset", patience_s=10)
 
 
-def test_a_udp_flow_goes_on_when_its_ports_rule_is_back(lab: Lab) -> None:
-    rule = f"udp dport 7429 dnat ip to 172.17.0.2:{ECHO_PORT}"
+def test_a_udp_flow_outlives_its_ports_rule_but_not_its_container(lab: Lab) -> None:
+    match = Match(lab, 45)
+    rule = f"udp dport 7429 dnat ip to {match.targets[0]}"
     with nat_rules(lab, rule):
         player = Player(lab, UDP, 7429)
-        assert answers([player] * 2) == {0}
+        assert answers([player] * 2) == {match.name}
+        match.wait_until_known()
     flush_conntrack(lab)
     stopwatch = Stopwatch()
     while stopwatch.running_s < 2.5:
-        assert player.ask() == TOLD
+        assert player.ask() == match.name
+    assert Player(lab, UDP, 7429).ask() == TOLD
     with nat_rules(lab, rule):
-        wait_until(lambda: player.ask() == 0, "it is served again", patience_s=10)
+        assert player.ask() == match.name
+        match.crash()
+        Match(lab, 45)
+        assert player.ask() == TOLD
 
 
 def test_a_short_reload_gives_it_no_error(lab: Lab) -> None:

@@ -7,7 +7,7 @@ import subprocess
 from collections.abc import Iterator
 
 import pytest
-from echo_matches import TOLD, Match, Player, answers, claim, hand_over, is_claimed, matches_lab
+from echo_matches import TOLD, Match, Player, answers, claim, hand_over, is_claimed, let_lapse, matches_lab
 from harms import EndedError, PassedError
 from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
 from strict_host import HOST, UDP, V4, V6, agent_status, restart_agent, shell
@@ -21,10 +21,10 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
         yield running
 
 
-def listen(lab: Lab, port: int, user: int = 0) -> socket.socket:
+def listen(lab: Lab, port: int, user: int = 0, reuse: int = socket.SO_REUSEADDR) -> socket.socket:
     server: socket.socket = lab.open(V6, UDP, place=HOST)
     os.fchown(server.fileno(), user, -1)
-    server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    server.setsockopt(socket.SOL_SOCKET, reuse, 1)
     server.bind(("::", port))
     return server
 
@@ -53,6 +53,7 @@ def join(lab: Lab, server: socket.socket) -> list[Player]:
 
 def assert_told(players: list[Player], successor: socket.socket) -> None:
     for player in players:
+        player.take_unread()
         player.socket.send(b"move")
         assert readable([player.socket, successor], 10)
         assert not readable([successor], 0)
@@ -93,13 +94,78 @@ def test_nor_does_one_that_binds_to_the_uplink_or_connects_to_a_client_with_thei
         assert_told(players, successor)
 
 
-def test_a_server_that_claims_late_and_opens_another_socket_keeps_its_players(lab: Lab) -> None:
+def test_a_server_that_claims_late_keeps_its_players_while_another_socket_comes_and_goes(lab: Lab) -> None:
+    """That socket may be a successor's, and so gets none."""
     with listen(lab, 7464) as first:
         players = join(lab, first)
         claim(lab, 7464, [], "--owner=late")
         play(first, players)
         with listen(lab, 7464) as newest:
-            play(newest, players)
+            assert_told(players, newest)
+        for player in players:
+            player.take_unread()
+        play(first, players)
+
+
+@pytest.mark.parametrize(("port", "user"), [(7470, 0), (7471, NOBODY)], ids=["claim", "user"])
+def test_a_successor_that_binds_before_the_last_has_closed_gets_none(lab: Lab, port: int, user: int) -> None:
+    with listen(lab, port) as first:
+        players, quiet = join(lab, first), join(lab, first)
+        if user == 0:
+            claim(lab, port, [], "--owner=next")
+        with listen(lab, port, user) as successor:
+            newcomers = join(lab, successor)
+            assert_told(players, successor)
+            first.close()
+            assert_told(players + quiet, successor)
+            play(successor, newcomers)
+
+
+def test_nor_does_one_that_shares_the_port_with_it(lab: Lab) -> None:
+    """Linux then spreads the players over both sockets."""
+    for port in range(7472, 7474):
+        with listen(lab, port, reuse=socket.SO_REUSEPORT) as first:
+            play(first, players := [Player(lab, UDP, port) for _ in range(12)])
+            claim(lab, port, [], "--owner=next")
+            with listen(lab, port, reuse=socket.SO_REUSEPORT) as successor:
+                for _ in range(2):
+                    for player in players:
+                        with contextlib.suppress(ConnectionRefusedError):
+                            player.socket.send(b"move")
+                    assert not readable([successor], 0.1)
+                first.close()
+                assert_told(players, successor)
+
+
+@pytest.mark.parametrize(("port", "lapses"), [(7475, False), (7477, True)], ids=["in force", "lapsed"])
+def test_nor_does_one_that_names_a_crashed_matchs_port_as_its_target(
+    lab: Lab, port: int, lapses: bool
+) -> None:
+    with listen(lab, port) as first:
+        claim(lab, port, [], "--owner=first")
+        players = join(lab, first)
+    if lapses:
+        let_lapse(lab, port, "first")
+    claim(lab, port + 1, [f"{lab.backend(0, 0)['address']}:{port}"], "--owner=next")
+    with listen(lab, port) as successor:
+        assert_told(players, successor)
+        play(successor, [Player(lab, UDP, port + 1)])
+
+
+def test_a_new_socket_gets_a_matchs_players_only_by_its_claims_name(lab: Lab) -> None:
+    with listen(lab, 7479) as nameless, listen(lab, 7480) as named:
+        claim(lab, 7479, [])
+        claim(lab, 7480, [], "--owner=match")
+        players = [join(lab, server) for server in (nameless, named)]
+    let_lapse(lab, 7480, "match")
+    claim(lab, 7479, [])
+    with listen(lab, 7479) as stranger, listen(lab, 7480) as restarted:
+        assert_told(players[0], stranger)
+        assert_told(players[1], restarted)
+        claim(lab, 7480, [], "--owner=match")
+        for player in players[1]:
+            player.take_unread()
+        play(restarted, players[1])
 
 
 def test_a_server_that_has_had_its_claims_players_keeps_its_earlier_ones_through_a_restart(lab: Lab) -> None:

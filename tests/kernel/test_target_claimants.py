@@ -9,10 +9,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from echo_matches import TOLD, Match, Player, answers, ask_agent, claim, hand_over, is_claimed, matches_lab
+from echo_matches import (
+    TOLD,
+    Match,
+    Player,
+    answers,
+    ask_agent,
+    backend_target,
+    claim,
+    hand_over,
+    is_claimed,
+    let_lapse,
+    matches_lab,
+)
 from harms import PassedError
 from harness import PROGRAM, Lab, let_nodes_look, readable, wait_until
-from strict_host import HOST, UDP, V4, restart_agent, wait_for_hosts
+from strict_host import HOST, UDP, V4, V6, restart_agent, wait_for_hosts
 from test_services import apply, service
 from test_successors import assert_told, play
 
@@ -59,11 +71,6 @@ def assert_refused(lab: Lab, port: int | str, targets: list[str], *options: str)
     said = try_claim(lab, port, targets, *options).stderr
     assert f"target {targets[0]} belongs to another server" in said
     assert "shared=true" in said and "HTTP 409" in said
-
-
-def let_lapse(lab: Lab, port: int, owner: str) -> None:
-    claim(lab, port, [], f"--owner={owner}", ttl_s=1)
-    wait_until(lambda: not is_claimed(lab, port), "the claim lapses")
 
 
 def crashed_match(lab: Lab, port: int) -> list[Player]:
@@ -200,7 +207,7 @@ def test_the_claims_that_0_5_1_stored_at_one_target_go_on(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize(
-    ("port", "options"), [(7564, []), (7566, ["--owner=both"])], ids=["nameless", "owned"]
+    ("port", "options"), [(7564, ["--shared"]), (7566, ["--owner=both"])], ids=["shared", "owned"]
 )
 def test_one_server_may_have_two_ports_at_one_target(lab: Lab, port: int, options: list[str]) -> None:
     with listen(lab, port) as server:
@@ -211,17 +218,79 @@ def test_one_server_may_have_two_ports_at_one_target(lab: Lab, port: int, option
         play(server, [*players, Player(lab, UDP, port + 1)])
 
 
-@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/concepts/guarantees.md")
-def test_known_issue_a_nameless_match_gets_no_players_of_the_last_one(lab: Lab) -> None:
+def test_a_claim_with_no_name_is_a_server_of_its_own(lab: Lab) -> None:
     with listen(lab, 7568) as server:
         claim(lab, 7568, target(7568))
         play(server, players := [Player(lab, UDP, 7568)])
+        claim(lab, 7568, target(7568))
+        play(server, players)
+    assert_refused(lab, 7569, target(7568))
+    let_lapse(lab, 7568, "")
     claim(lab, 7569, target(7568))
     with listen(lab, 7568) as following:
+        assert_told(players, following)
+
+
+@pytest.mark.xfail(strict=True, raises=PassedError, reason="docs/concepts/guarantees.md")
+def test_known_issue_a_match_that_repeats_a_nameless_claim_gets_no_players_of_the_last_one(lab: Lab) -> None:
+    with listen(lab, 7582) as server:
+        claim(lab, 7582, target(7582))
+        play(server, players := [Player(lab, UDP, 7582)])
+    claim(lab, 7582, target(7582))
+    with listen(lab, 7582) as following:
         players[0].take_unread()
         players[0].socket.send(b"move")
         if following in readable([players[0].socket, following], 10):
             raise PassedError
+
+
+@pytest.mark.parametrize(("port", "lapses"), [(7584, True), (7586, False)], ids=["displaced", "released"])
+def test_a_claims_end_spares_the_backends_own_players_on_its_port(lab: Lab, port: int, lapses: bool) -> None:
+    with backend_target(lab, target(port + 1)), listen(lab, port + 1) as lobby, listen(lab, port) as match:
+        play(lobby, guests := [Player(lab, UDP, port)])
+        claim(lab, port, target(port), "--owner=first")
+        play(match, players := [Player(lab, UDP, port)])
+        if lapses:
+            let_lapse(lab, port, "first")
+
+            def is_lobbys() -> bool:
+                guests[1:] = [Player(lab, UDP, port)]
+                guests[1].socket.send(b"knock")
+                (server,) = readable([lobby, match], 10)
+                server.recv(10)
+                return server is lobby
+
+            wait_until(is_lobbys, "the gate knows of the lapse")
+            play(lobby, guests)
+            claim(lab, port + 1, target(port), "--owner=next")
+        else:
+            ask_agent(lab, "release", port, "--owner=first")
+        assert_told(players, match)
+        play(lobby, guests)
+
+
+def test_the_same_port_of_another_service_is_another_servers(tmp_path: Path) -> None:
+    """Unless each server listens at its own address alone."""
+    with matches_lab(tmp_path) as lab:
+        name = tomllib.loads(Path(lab.info["config"]).read_text())["service"][0]["name"]
+        both = service(name, [lab.vips[V4]], 7590) + service("other", [lab.vips[V6]], 7590)
+        apply(lab, both, "--force")
+        ask_agent(lab, "backend", "add", "second", "--service=other")
+        wait_until(
+            lambda: try_claim(lab, 7590, [], "--owner=next", "--backend=second", "--ttl=0").returncode == 0,
+            "the agent has the backend",
+        )
+        first = tomllib.loads(Path(lab.backend(0, 0)["config"]).read_text())["backend"][0]["name"]
+        claim(lab, 7590, [], "--owner=first", f"--backend={first}")
+        players = [Player(lab, UDP, 7590)]
+        for _ in range(2):
+            with lab.open(V4, UDP, place=HOST) as server:
+                server.bind(("", 7590))
+                play(server, players)
+        with lab.open(V6, UDP, place=HOST) as wildcard:
+            wildcard.bind(("::", 7590))
+            assert_told(players, wildcard)
+            play(wildcard, [Player(lab, UDP, 7590, V6)])
 
 
 def test_a_tcp_service_and_a_udp_service_do_not_meet_at_a_target(tmp_path: Path) -> None:

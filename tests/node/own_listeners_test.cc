@@ -33,8 +33,8 @@ TEST(OwnListeners, ListTheWorkersOfOnlyTwentyPortsASecond) {
     const std::optional<UdpListener> first = kernel.find(server);
     if (!first) GTEST_SKIP() << "this kernel has no module for `udp_diag`";
     const UdpListener second = kernel.find(add_worker(sockets, server.port)).value();
-    listeners.meet_group(server, second);
-    met += listeners.are_one_group(server, first->cookie, second.cookie) ? 1 : 0;
+    listeners.meet_group({server}, server.port, second);
+    met += listeners.are_one_group({server}, first->cookie, second.cookie) ? 1 : 0;
   }
   EXPECT_GE(met, 20);
   EXPECT_LE(met, 21 + (clock_now() - began) / 50ms);

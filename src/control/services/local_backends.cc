@@ -4,7 +4,7 @@ namespace ff {
 
 NamedTargets add_servers(std::vector<LocalBackend>& backends, const Config& config,
                          const ClaimedPorts& claimed) {
-  NamedTargets named{{}, claimed.targets};
+  NamedTargets named{{}, claimed.targets, claimed.ended_targets};
   std::array<LocalBackend*, kMaxServices> by_service{};
   for (size_t position = 0; position < backends.size(); ++position) {
     const BackendConfig& own = config.backends[position];
