@@ -9,6 +9,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "control/kubernetes/pod.h"
 #include "control/memory_copy.h"
 #include "control/replace_file.h"
 
@@ -109,14 +110,14 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
   for (const auto& [port, claim] : claims) {
     if (claim.ends == HeldClaim::kEnded) {
       if (claim.confirmed && claim.targets.empty()) ports.ended[claim.claimant.backend].push_back(port.port);
-      if (claim.confirmed && !claim.targets.empty())
-        ports.ended_targets[port] = {.targets = claim.targets, .server = claim.server};
+      if (claim.confirmed) ports.ended_targets[port] = {.targets = claim.targets, .server = claim.server};
       continue;
     }
     if (claim.is_dormant) continue;
     ClaimedTarget& target =
         ports.targets[port] = {claim.targets, claim.is_shared, claim.server, claim.targeted_at};
-    target.is_nameless = claim.claimant.is_nameless();
+    // A pod listens without waiting for its claim, and the agent may hear late that the last one has gone.
+    target.ends_with_socket = claim.claimant.is_nameless() || !kubernetes::pod_of_owner(claim.claimant.owner).empty();
     if (claim.claimant.are_all_seen()) {
       for (const ServerProcess& process : claim.claimant.processes) target.processes.push_back(process.id);
     }

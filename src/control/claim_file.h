@@ -78,9 +78,8 @@ struct ClaimedPorts {
   bool operator==(const ClaimedPorts&) const = default;
 
   PortsByBackend all;
-  // Those whose servers have left. All of the port's flows end, unless the claim had a target.
-  PortsByBackend ended;
-  ClaimedTargets ended_targets;
+  PortsByBackend ended;  // Those with no target whose servers have left. All of their flows end.
+  ClaimedTargets ended_targets;  // Of all that have ended.
   ClaimedTargets targets;
   uint64_t version = 0;
 };

@@ -264,7 +264,7 @@ struct ControlPlane::Parts {
 
   template <typename Machine>
   void answer(const Machine& machine, const std::function<json(const Flow&)>& flow,
-              const std::function<HostSample()>& sample = {}, std::span<const Hold> records = {}) {
+              const std::function<HostSample()>& sample = {}, std::span<const Hold> records = {}, const GiveTag& give_tag = {}) {
     const std::array endings{&machine.resets(), &machine.refusals(), &past.resets, &past.refusals};
     flow_log.collect(endings, config_in_force, view.membership);
     if (!admin) return;
@@ -285,7 +285,10 @@ struct ControlPlane::Parts {
                    .flow = flow,
                    .endings = {endings.begin(), endings.end()},
                    .sample = sample,
-                   .entrances = std::bind_front(Entrances::in, records)});
+                   .entrances = std::bind_front(Entrances::in, records),
+                   .match_tag = [&](const std::string& owner) -> uint8_t {
+                     return give_tag ? give_tag(name_server({.claimant = {.owner = owner}})) : 0;
+                   }});
   }
 
   const bool kept;
@@ -396,7 +399,7 @@ void ControlPlane::update(Forwarder& forwarder, Announcement in_force, Time now)
   parts_->answer(forwarder, [&](const Flow& flow) { return flow_json(forwarder, flow); });
 }
 
-void ControlPlane::update(Agent& agent, Time now) {
+void ControlPlane::update(Agent& agent, Time now, const GiveTag& give_tag) {
   if (!parts_->started) {
     const NodeId id = parts_->registry.view().id;
     parts_->first_claimed = ports_of(ClaimFile(config().agent.state_dir, id).load());
@@ -434,7 +437,7 @@ void ControlPlane::update(Agent& agent, Time now) {
   if (agent.is_starting()) return;
   parts_->answer(
       agent, [&](const Flow& flow) { return flow_json(agent, flow, config()); },
-      [&] { return agent.sample(); }, agent.records());
+      [&] { return agent.sample(); }, agent.records(), give_tag);
 }
 
 void ControlPlane::note(const SocketDrops& drops) { parts_->socket_drops = drops; }

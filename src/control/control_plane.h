@@ -67,7 +67,8 @@ class ControlPlane {
   // Call once after making the state machine, and after every `wake`. It hands over what is new
   // (membership, drain state, cluster keys, backends) and answers the admin port's questions.
   void update(Forwarder& forwarder, Announcement in_force, Time now);
-  void update(Agent& agent, Time now);
+  using GiveTag = std::function<uint8_t(uint64_t server)>;  // See host/match_tags.h.
+  void update(Agent& agent, Time now, const GiveTag& give_tag = {});
   // Totals, for the answers of the next update().
   struct SocketDrops {
     uint64_t fabric = 0;

@@ -26,7 +26,7 @@ struct ClaimedTarget {
   std::chrono::steady_clock::time_point targeted_at{};
   // It ends with the last of these, unless there are none.
   boost::container::small_vector<pid_t, 2> processes{};
-  bool is_nameless = false;  // It has neither an owner nor a process.
+  bool ends_with_socket = false;  // It cannot show that a new socket on the host is its server's.
 };
 // The packet thread copies and compares these at each change, so they lie in one piece.
 using ClaimedTargets = boost::container::flat_map<ServicePort, ClaimedTarget>;
@@ -34,7 +34,7 @@ using ClaimedTargets = boost::container::flat_map<ServicePort, ClaimedTarget>;
 struct NamedTargets {
   std::map<ServiceId, Targets> of_backends;
   ClaimedTargets of_claims;          // That are in force.
-  ClaimedTargets of_ended_claims{};  // That had a target.
+  ClaimedTargets of_ended_claims{};
 };
 
 // The container that had this address at that time has gone for good.

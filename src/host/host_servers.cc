@@ -28,6 +28,7 @@ using bpf::Origin;
 HostServers::HostServers(const Config& config, BpfObject& programs, Inheritance& inheritance,
                          bpf::HostState& state)
     : state_dir_(config.agent.state_dir),
+      settings_(config.settings),
       services_{config.settings.services},
       notes_(programs, inheritance, state),
       listeners_(state),
@@ -42,6 +43,7 @@ bool HostServers::is_settled(const Hold& hold) {
 void HostServers::load() {
   if (std::exchange(is_loaded_, true)) return;
   records_.load();
+  match_tags_.load();
   marks_.load();
   redirected_.load();
 }
@@ -150,6 +152,15 @@ std::optional<bpf::Target> HostServers::target_of(const Hold& hold) const {
   const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
   if (record == nullptr && hold.server_number == ServerRecord::kClaimedAsAsked) return bpf::Target{};
   return record != nullptr && is_there(*record) ? std::optional(record->target) : std::nullopt;
+}
+
+bool HostServers::prepare(Bytes packet, FindHold find_hold) {
+  const Packet parsed = parse_packet(packet, Direction::kToServer);
+  const Hold* hold = names_earlier_match(parsed) ? find_hold(parsed.flow) : nullptr;
+  // A flow that its server has answered is that server's, whatever id the server has given it.
+  if (hold == nullptr || is_settled(*hold)) return follow(parsed.flow, find_hold);
+  unreached_.push_back(parsed.flow);
+  return false;
 }
 
 bool HostServers::follow(const Flow& flow, FindHold find_hold) {

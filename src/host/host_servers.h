@@ -11,6 +11,7 @@
 #include "host/flow_marks.h"
 #include "host/flow_notes.h"
 #include "host/machine_services.h"
+#include "host/match_tags.h"
 #include "host/own_listeners.h"
 #include "host/redirected_flows.h"
 #include "host/server_records.h"
@@ -29,6 +30,7 @@ class HostServers {
   void resume(const Config& config, std::span<Hold> holds);
   // Throws unless a successor would find every server in state_dir.
   void require_written() const {
+    match_tags_.require_written();
     if (records_.empty()) return;
     records_.require_written();
     watch_.require_written();
@@ -38,6 +40,7 @@ class HostServers {
   void set_services(MachineServices services);
   // A successor calls this first when it has taken over, and none of those below before that.
   void name(const NamedTargets& named);
+  uint8_t give_match_tag(uint64_t server) { return match_tags_.give(server); }
 
   // See AgentPorts for these four.
   std::optional<ServerNumber> choose(const Flow& flow, FindHold find_hold);
@@ -48,9 +51,7 @@ class HostServers {
   }
 
   // Before a packet for a server is given to the kernel. False if it must not be.
-  bool prepare(Bytes packet, FindHold find_hold) {
-    return follow(parse_packet(packet, Direction::kToServer).flow, find_hold);
-  }
+  bool prepare(Bytes packet, FindHold find_hold);
   // That, or after the kernel has itself passed a client's packet that opens or closes the connection.
   bool follow(const Flow& flow, FindHold find_hold);
   // Otherwise a packet finds its server by a note, which may be gone by the end of the pass.
@@ -119,6 +120,7 @@ class HostServers {
   bool has_open_twin(const Flow& flow, const bpf::Target& target, FindHold find_hold) const;
   bool is_own(const IpAddress& address) const;
   Identity identify(Hold& hold);
+  bool names_earlier_match(const Packet& packet) const;
   Identity check_listener(Hold& hold, const Endpoint& server);
   Identity identify_listener(const Hold& hold, const Endpoint& server, const UdpListener& listener);
   Identity identify_new_socket(const Hold& hold) const;
@@ -163,9 +165,11 @@ class HostServers {
   void note_absence(const Hold& hold);
 
   const std::filesystem::path state_dir_;
+  const Settings settings_;  // For the seed of the server ids.
   MachineServices services_;
   NamedTargets named_;
   ServerRecords records_{state_dir_};
+  MatchTags match_tags_{state_dir_};
   FlowNotes notes_;
   OwnListeners listeners_;
   FlowMarks marks_{state_dir_ / "flow-marks"};

@@ -1,4 +1,5 @@
 // The part of HostServers that follows the targets which backends and claims name.
+#include "fabric/base/server_ids.h"
 #include "host/host_servers.h"
 #include "host/older_targets.h"
 
@@ -11,6 +12,7 @@ void HostServers::name(const NamedTargets& named) {
   const NamedTargets before = std::exchange(named_, named);
   list_watched();
   index_claimed_sockets();
+  match_tags_.follow(named_, MatchTags::Clock::now());
   const bool is_first = !std::exchange(is_named_, true);
   if (is_first) {
     notes_.take_over();
@@ -42,7 +44,8 @@ void HostServers::name(const NamedTargets& named) {
 
 void HostServers::end_flows_of_claims(const ClaimedTargets& before) {
   for (const auto& [port, claim] : named_.of_ended_claims) {
-    if (const auto known = before.find(port); known != before.end() && known->second == claim) continue;
+    const auto known = before.find(port);
+    if (claim.targets.empty() || (known != before.end() && known->second == claim)) continue;
     ended_claims_[port] = claim;
     note_changed(std::array{bpf::PortKey{{.port = port.port}}});
   }
@@ -101,6 +104,16 @@ bool HostServers::has_successor_at_target(const Hold& hold) const {
   const auto next = new_claimants_.find(own->target.server);
   return next != new_claimants_.end() && next->second.server != own->claim &&
          (own->has_target_alone || !next->second.is_shared);
+}
+
+bool HostServers::names_earlier_match(const Packet& packet) const {
+  if (!match_tags_.refuses_any() || packet.kind != PacketKind::kUdp) return false;
+  const std::optional<ServiceId> service = find_service(services_.in_force, packet.flow);
+  if (!service) return false;
+  const IdPlace place = services_.in_force[*service].id_place;
+  const std::optional<NamedServer> server = seemingly_named(place, packet);
+  return server && match_tags_.refuses({*service, packet.flow.service.port}, server->rank) &&
+         named_server(settings_, place, packet);
 }
 
 bool HostServers::has_udp(ServicePort port) const {

@@ -60,8 +60,8 @@ HostServers::Identity HostServers::identify_listener(const Hold& hold, const End
   const OwnListeners::Group group{hold.flow.service, claim_of(hold) != 0};
   const ClaimedTarget* claim = claim_on(bpf::port_of(hold.flow));
   const bool is_contested = is_claimed_by_another(hold, server, listener);
-  // A claim with a name vouches for its server's sockets, so they need not be listed.
-  if (is_contested ? !knows_socket(hold) : !group.is_claimed || (claim != nullptr && claim->is_nameless))
+  // Most claims vouch for their server's sockets, which then need not be listed.
+  if (is_contested ? !knows_socket(hold) : !group.is_claimed || (claim != nullptr && claim->ends_with_socket))
     listeners_.meet_group(group, server.port, listener);
   if (!knows_socket(hold)) return Identity::kSame;
   if (!listeners_.are_one_group(group, hold.udp.socket, listener.cookie))
@@ -76,7 +76,7 @@ HostServers::Identity HostServers::identify_new_socket(const Hold& hold) const {
   if (claim_of(hold) == 0) return Identity::kSame;
   const ClaimedTarget* claim = claim_on(bpf::port_of(hold.flow));
   if (claim == nullptr) return is_shared(hold) ? Identity::kSame : Identity::kUnknown;
-  if (claim->is_nameless && !claim->is_shared) return Identity::kOther;
+  if (claim->ends_with_socket && !claim->is_shared) return Identity::kOther;
   return claim->processes.empty() || std::ranges::any_of(claim->processes, is_running) ? Identity::kSame
                                                                                        : Identity::kOther;
 }

@@ -15,7 +15,7 @@ extern "C" {
 
 namespace {
 
-enum class Cause : uint8_t { kOther, kFirewall, kClosedPort };
+enum class Cause : uint8_t { kOther, kFirewall, kClosedPort, kNoRoute };
 
 }  // namespace
 
@@ -45,8 +45,11 @@ Cause cause_by_caller(uint64_t caller) {
   Name name{};
   call<BPF_FUNC_snprintf>(name.data(), name.size(), kAsSymbol.data(), &caller, sizeof(caller));
   Cause cause = Cause::kOther;
-  if (begins(name, "nf_hook_slow") || begins(name, "nft_do_chain") || begins(name, "ip_rcv_finish_core")) {
+  if (begins(name, "nf_hook_slow") || begins(name, "nft_do_chain")) {
     cause = Cause::kFirewall;
+  } else if (begins(name, "ip_rcv_finish_core") || begins(name, "ip_error") || begins(name, "ip6_forward") || begins(name, "ip6_pkt_") ||
+             begins(name, "dst_discard")) {
+    cause = Cause::kNoRoute;
   } else if (begins(name, "__udp4_lib_rcv") || begins(name, "__udp6_lib_rcv") || begins(name, "udp_rcv") ||
              begins(name, "udpv6_rcv")) {
     cause = Cause::kClosedPort;
@@ -55,9 +58,11 @@ Cause cause_by_caller(uint64_t caller) {
   return cause;
 }
 
-Cause cause_by_reason(uint32_t reason, const DropReasons& known) {
+// Routing gives many reasons, or none.
+Cause cause_by_reason(uint32_t reason, const DropReasons& known, uint64_t caller) {
   if (reason == known.firewall || reason == known.reverse_path) return Cause::kFirewall;
-  return reason == known.no_socket ? Cause::kClosedPort : Cause::kOther;
+  if (reason == known.no_socket) return Cause::kClosedPort;
+  return cause_by_caller(caller) == Cause::kNoRoute ? Cause::kNoRoute : Cause::kOther;
 }
 
 }  // namespace
@@ -69,14 +74,14 @@ BPF_PROGRAM("raw_tp") int dropping(const uint64_t* arguments) {
   if (packet == nullptr || known == nullptr || packet->buffer != arguments[0]) return 0;
   packet->buffer = 0;
   if (packet->kind > Watch::kTurned) return 0;
-  const Cause cause = known->firewall != 0 ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known)
+  const Cause cause = known->firewall != 0 ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known, arguments[1])
                                            : cause_by_caller(arguments[1]);
   if (cause == Cause::kOther) return 0;
   const FlowKey& flow = packet->flow;
   if (Question* question = questions.find(peer_of(flow.client, flow.end, flow.is_tcp != 0, true)))
     question->is_untroubled = false;
   if (cause == Cause::kClosedPort && packet->flow.is_tcp == 0) no_socket.put(packet->flow, true);
-  if (cause != Cause::kFirewall) return 0;
+  if (cause == Cause::kClosedPort) return 0;
   // A tracepoint has no coarse clock.
   const auto now = static_cast<uint32_t>(call<BPF_FUNC_ktime_get_ns, uint64_t>() / 1'000'000);
   if (Drops* drops = dropped.find(packet->flow)) {

@@ -25,6 +25,9 @@ struct IdPlace {
   uint8_t absent_with = 0;  // A datagram has none if its first byte has one of these bits.
 };
 
+// In an id, a rank from this one up is a match's tag, on a host that has only one backend for the service.
+constexpr uint8_t kFirstMatchTag = 32;
+
 // For the kernel, which leaves a datagram with any other id to the agent.
 struct OwnId {
   IdPlace place;

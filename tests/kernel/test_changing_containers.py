@@ -140,6 +140,27 @@ def test_a_udp_flow_outlives_its_ports_rule_but_not_its_container(lab: Lab) -> N
         assert player.ask() == TOLD
 
 
+@pytest.mark.parametrize(
+    ("port", "harm", "repair"),
+    [
+        (7446, "sysctl -q net.ipv4.conf.eth0.forwarding=0", "sysctl -q net.ipv4.conf.eth0.forwarding=1"),
+        (7447, "ip route add blackhole 172.17.0.47", "ip route delete blackhole 172.17.0.47"),
+    ],
+    ids=["no forwarding", "black hole"],
+)
+def test_a_udp_player_is_told_if_the_host_does_not_forward_it(lab: Lab, port: int, harm: str, repair: str) -> None:
+    match = Match(lab, port - 7400)
+    match.claim(port)
+    player = Player(lab, UDP, port)
+    assert answers([player] * 2) == {match.name}
+    shell(lab, harm)
+    try:
+        assert answers([player, Player(lab, UDP, port, knocks=True)]) == {TOLD}
+    finally:
+        shell(lab, repair)
+    wait_until(lambda: player.ask() == match.name, "it is served again", patience_s=10)
+
+
 def test_a_short_reload_gives_it_no_error(lab: Lab) -> None:
     rule = f"udp dport 7432 dnat ip to 172.17.0.2:{ECHO_PORT}"
     with nat_rules(lab, rule):

@@ -50,7 +50,7 @@ def test_a_connection_that_its_target_could_not_tell_apart_is_refused_after_a_re
 
 def test_so_it_is_if_the_server_has_closed_its_half(lab: Lab) -> None:
     for port in (7432, 7433):
-        claim(lab, port, at(2, 7432))
+        claim(lab, port, at(2, 7432), "--shared")
     with lab.open(V4, place=BOX) as listener, lab.open(V4) as first:
         listener.bind(("", 7432))
         listener.listen()

@@ -17,6 +17,7 @@ import pytest
 from echo_matches import Player, matches_lab
 from harness import ECHO_PORT, PROGRAM, Lab, wait_until
 from strict_host import HOST, UDP
+from test_successors import assert_told, listen, play
 from test_target_claimants import use_claimed_placement
 
 ADDRESS = "flowfabric/address"
@@ -226,6 +227,14 @@ def test_a_status_from_before_the_boot_gets_no_address(node: Node) -> None:
     running["startedAt"] = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
     node.api.version += 1
     node.await_ports("stale")
+
+
+def test_the_next_pod_on_the_hosts_network_gets_no_players_though_the_agent_hears_late(node: Node) -> None:
+    node.api.add_pod("hosted", node.service, "7607", node.lab.backend(0, 0)["address"])
+    with listen(node.lab, 7607) as first:
+        play(first, players := [Player(node.lab, UDP, node.await_ports("hosted")[0])])
+    with listen(node.lab, 7607) as following:
+        assert_told(players, following)
 
 
 def test_a_burst_of_pods_is_not_too_many(node: Node) -> None:

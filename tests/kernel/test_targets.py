@@ -10,8 +10,9 @@ import time
 from collections.abc import Iterator
 
 import pytest
+import echo_matches
 from containers import add_container
-from echo_matches import INNER_PORT, ask_agent, at, backend_target, claim, hand_over, matches_lab
+from echo_matches import INNER_PORT, ask_agent, at, backend_target, hand_over, matches_lab
 from harness import (
     ECHO_PORT,
     Lab,
@@ -42,6 +43,11 @@ OTHER_BOX = "container 0 3"
 STRANGERS = {V4: "198.19.77.1", V6: "fd77::1"}  # The router's. The host reaches them by its default route.
 both_kinds = pytest.mark.parametrize("kind", [TCP, UDP], ids=["tcp", "udp"])
 Ends = tuple[socket.socket, socket.socket]
+
+
+def claim(lab: Lab, ports: int | str, targets: list[str]) -> None:
+    """One server has all of these ports."""
+    echo_matches.claim(lab, ports, targets, "--shared")
 
 
 @pytest.fixture(scope="module")

@@ -9,6 +9,7 @@
 #include "control/operate/admin_client.h"
 #include "control/registry/mirror.h"
 #include "io/clock.h"
+#include "fabric/base/server_ids.h"
 
 namespace ff {
 namespace {
@@ -36,15 +37,23 @@ AdminResponse ready_response(const json& status) {
              : AdminResponse{503, "not ready\n" + status["why_not_ready"].get<std::string>() + "\n"};
 }
 
+// A short id has no room for one.
+std::string with_tag(const Settings& settings, const std::string& id, uint8_t tag) {
+  const IdPlace place{.length = static_cast<uint8_t>(id.size() / 2)};
+  const NodeId host{static_cast<uint32_t>(std::stoull(id, nullptr, 16))};
+  const std::optional<uint64_t> tagged = tag != 0 ? server_id(settings, place, host, tag) : std::nullopt;
+  return tagged ? fmt::format("{:0{}x}", *tagged, id.size()) : id;
+}
+
 AdminResponse server_id_response(const json& status, const std::string& name,
-                                 const std::set<std::string>& hidden_services) {
+                                 const std::set<std::string>& hidden_services, const Settings& settings, uint8_t tag) {
   std::set<std::string> ids;  // After a rename, two backends may stand for one server.
   for (const json& backend : status["backends"]) {
     if (hidden_services.contains(backend["service"])) continue;
     if (backend.contains("server_id") && (name.empty() || backend["name"] == name))
       ids.insert(backend["server_id"].get<std::string>());
   }
-  if (ids.size() == 1) return json_response({{"id", *ids.begin()}});
+  if (ids.size() == 1) return json_response({{"id", with_tag(settings, *ids.begin(), tag)}});
   return {400, ids.empty() ? "no such backend of this host has an id; see its service's affinity\n"
                            : "several backends of this host have ids; name one with ?backend=NAME\n"};
 }
@@ -187,8 +196,10 @@ void Admin::serve_server_id(const AdminRequest& request, AdminServer::Reply repl
     for (const Service& service : control.config->settings.services) {
       if (!request.may_touch(service)) hidden.insert(service.name);
     }
-    with_status([reply, hidden, name = std::map(request.query)["backend"]](const json& status) {
-      reply(server_id_response(status, name, hidden));
+    auto query = request.query;
+    const uint8_t tag = inspector.match_tag(query["owner"]);
+    with_status([reply, hidden, tag, config = control.config, name = query["backend"]](const json& status) {
+      reply(server_id_response(status, name, hidden, config->settings, tag));
     });
   });
 }

@@ -22,6 +22,7 @@ struct Inspector {
   std::vector<const EndingLog*> endings;
   std::function<HostSample()> sample;
   std::function<Entrances(size_t from)> entrances;
+  std::function<uint8_t(const std::string& owner)> match_tag;
 };
 
 class Admin {

@@ -76,7 +76,11 @@ class Backends {
   bool has_one_server(uint16_t backend) const { return is_alone_[backend]; }
   // Among the host's backends for its service.
   size_t rank_of(size_t backend) const { return ranks_[backend]; }
+  size_t rank_meant(ServiceId service, size_t in_id) const {
+    return in_id >= kFirstMatchTag && by_service_[service].size() <= 1 ? 0 : in_id;
+  }
   std::optional<uint16_t> of_rank(ServiceId service, size_t rank) const {
+    rank = rank_meant(service, rank);
     return rank < by_service_[service].size() ? std::optional(by_service_[service][rank]) : std::nullopt;
   }
   ServiceId service_of(size_t backend) const { return services_[backend]; }

@@ -28,7 +28,9 @@ inline bool names_another_server(const Knowledge& node, const Backends& backends
   const std::optional<ServiceId> service = node.services.find(packet.flow);
   const IdPlace place = service ? node.settings.services[*service].id_place : IdPlace{};
   const std::optional<NamedServer> server = seemingly_named(place, packet);
-  if (!server || (server->host == node.self.id && server->rank == backends.rank_of(backend))) return false;
+  if (!server) return false;
+  const size_t rank = backends.rank_meant(*service, server->rank);
+  if (server->host == node.self.id && rank == backends.rank_of(backend)) return false;
   return named_server(node.settings, place, packet).has_value();
 }
 
