@@ -178,9 +178,10 @@ void HostServers::follow_names(ServerRecord& record) const {
     follow_backend(record);
   } else if (claim != nullptr && record.target.origin == Origin::kClaim) {
     record.has_target_alone = !claim->is_shared;
-    const bpf::Target target =
-        target_among(claim->targets, record.port, Origin::kClaim).value_or(record.target);
-    if (std::exchange(record.target, target) != target) record.targeted_at = claim->targeted_at;
+    const std::optional<bpf::Target> target = target_among(claim->targets, record.port, Origin::kClaim);
+    // One that has moved to a target of the other family has left the old one to any claimant.
+    record.is_gone = !target && !claim->targets.empty();
+    if (target && std::exchange(record.target, *target) != *target) record.targeted_at = claim->targeted_at;
   }
 }
 

@@ -15,6 +15,7 @@ from echo_matches import (
     Player,
     answers,
     ask_agent,
+    at,
     backend_target,
     claim,
     hand_over,
@@ -216,6 +217,16 @@ def test_one_server_may_have_two_ports_at_one_target(lab: Lab, port: int, option
         claim(lab, port + 1, target(port), *options)
         let_nodes_look()
         play(server, [*players, Player(lab, UDP, port + 1)])
+
+
+def test_a_claim_that_drops_a_family_leaves_those_players_to_nobody(lab: Lab) -> None:
+    with lab.open(V6, UDP, place="container 0 0") as server:
+        server.bind(("::", 7592))
+        claim(lab, 7592, at(2, 7592), "--owner=first")
+        play(server, players := [Player(lab, UDP, 7592, V6)])
+        claim(lab, 7592, target(7593), "--owner=first")
+        claim(lab, 7594, at(2, 7592), "--owner=next")
+        assert_told(players, server)
 
 
 def test_a_claim_with_no_name_is_a_server_of_its_own(lab: Lab) -> None:
