@@ -117,7 +117,8 @@ ClaimedPorts ports_of(const HeldClaims& claims) {
     ClaimedTarget& target =
         ports.targets[port] = {claim.targets, claim.is_shared, claim.server, claim.targeted_at};
     // A pod listens without waiting for its claim, and the agent may hear late that the last one has gone.
-    target.ends_with_socket = claim.claimant.is_nameless() || !kubernetes::pod_of_owner(claim.claimant.owner).empty();
+    target.ends_with_socket =
+        claim.claimant.is_nameless() || !kubernetes::pod_of_owner(claim.claimant.owner).empty();
     if (claim.claimant.are_all_seen()) {
       for (const ServerProcess& process : claim.claimant.processes) target.processes.push_back(process.id);
     }

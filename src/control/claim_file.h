@@ -78,7 +78,7 @@ struct ClaimedPorts {
   bool operator==(const ClaimedPorts&) const = default;
 
   PortsByBackend all;
-  PortsByBackend ended;  // Those with no target whose servers have left. All of their flows end.
+  PortsByBackend ended;          // Those with no target whose servers have left. All of their flows end.
   ClaimedTargets ended_targets;  // Of all that have ended.
   ClaimedTargets targets;
   uint64_t version = 0;

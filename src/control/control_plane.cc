@@ -264,7 +264,8 @@ struct ControlPlane::Parts {
 
   template <typename Machine>
   void answer(const Machine& machine, const std::function<json(const Flow&)>& flow,
-              const std::function<HostSample()>& sample = {}, std::span<const Hold> records = {}, const GiveTag& give_tag = {}) {
+              const std::function<HostSample()>& sample = {}, std::span<const Hold> records = {},
+              const GiveTag& give_tag = {}) {
     const std::array endings{&machine.resets(), &machine.refusals(), &past.resets, &past.refusals};
     flow_log.collect(endings, config_in_force, view.membership);
     if (!admin) return;

@@ -33,7 +33,7 @@ using ClaimedTargets = boost::container::flat_map<ServicePort, ClaimedTarget>;
 
 struct NamedTargets {
   std::map<ServiceId, Targets> of_backends;
-  ClaimedTargets of_claims;          // That are in force.
+  ClaimedTargets of_claims;  // That are in force.
   ClaimedTargets of_ended_claims{};
 };
 

@@ -1,5 +1,7 @@
 #include "host/match_tags.h"
 
+#include <algorithm>
+
 #include "membership/server_id.h"
 
 namespace ff {
@@ -19,6 +21,14 @@ bool MatchTags::refuses(ServicePort port, uint8_t tag) const {
   return found != refused_.end() && found->second[tag];
 }
 
+void MatchTags::note_claim(Port& port, const ClaimedTarget& claim) const {
+  port.has_target = claim.targets.empty() ? 0 : 1;
+  if (claim.server == port.server) return;
+  port.pass_to(claim.server);
+  // Its server may have asked before it claimed.
+  if (common_ != 0 && !port.retired()[common_]) port.given.set(common_);
+}
+
 void MatchTags::follow(const NamedTargets& named, Clock::time_point now) {
   for (const auto& [number, claim] : named.of_claims) ports_.try_emplace(number, Port{number});
   refused_.clear();
@@ -31,14 +41,10 @@ void MatchTags::follow(const NamedTargets& named, Clock::time_point now) {
       port.older = std::exchange(port.newer, {});
       port.aged_at = now;
     }
-    if (port.is_claimed != 0 ? claim->second.server != port.server : named.of_ended_claims.contains(number)) {
-      port.newer |= std::exchange(port.given, {});
-      port.server = port.is_claimed != 0 ? claim->second.server : 0;
-    }
     if (port.is_claimed != 0) {
-      port.has_target = claim->second.targets.empty() ? 0 : 1;
-      // Its server may have asked before it claimed.
-      if (port.server != before.server && common_ != 0 && !port.retired()[common_]) port.given.set(common_);
+      note_claim(port, claim->second);
+    } else if (named.of_ended_claims.contains(number)) {
+      port.pass_to(0);
     }
     // A lapsed claim's port no longer leads to its target.
     const Tags tags = port.retired() | (port.is_claimed == 0 && port.has_target != 0 ? port.given : Tags{});

@@ -1,6 +1,6 @@
-// A backend's id would lead an ended match's phones to the next match on its port. So the id that a match gets
-// has a tag in place of the backend's rank, and a port refuses the tags of its earlier servers for a while.
-// This is the packet thread's.
+// A backend's id would lead an ended match's phones to the next match on its port. So the id that a match
+// gets has a tag in place of the backend's rank, and a port refuses the tags of its earlier servers for a
+// while. This is the packet thread's.
 #pragma once
 
 #include <bitset>
@@ -33,6 +33,10 @@ class MatchTags {
   struct Port {
     bool operator==(const Port&) const = default;
     Tags retired() const { return newer | older; }
+    void pass_to(uint64_t next) {
+      newer |= std::exchange(given, {});
+      server = next;
+    }
 
     ServicePort port;
     uint32_t unused = 0;
@@ -45,6 +49,7 @@ class MatchTags {
     uint32_t has_target = 0;
   };
 
+  void note_claim(Port& port, const ClaimedTarget& claim) const;
   void save();
 
   RecordFile<Port> file_;

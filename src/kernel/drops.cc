@@ -47,8 +47,8 @@ Cause cause_by_caller(uint64_t caller) {
   Cause cause = Cause::kOther;
   if (begins(name, "nf_hook_slow") || begins(name, "nft_do_chain")) {
     cause = Cause::kFirewall;
-  } else if (begins(name, "ip_rcv_finish_core") || begins(name, "ip_error") || begins(name, "ip6_forward") || begins(name, "ip6_pkt_") ||
-             begins(name, "dst_discard")) {
+  } else if (begins(name, "ip_rcv_finish_core") || begins(name, "ip_error") || begins(name, "ip6_forward") ||
+             begins(name, "ip6_pkt_") || begins(name, "dst_discard")) {
     cause = Cause::kNoRoute;
   } else if (begins(name, "__udp4_lib_rcv") || begins(name, "__udp6_lib_rcv") || begins(name, "udp_rcv") ||
              begins(name, "udpv6_rcv")) {
@@ -74,8 +74,9 @@ BPF_PROGRAM("raw_tp") int dropping(const uint64_t* arguments) {
   if (packet == nullptr || known == nullptr || packet->buffer != arguments[0]) return 0;
   packet->buffer = 0;
   if (packet->kind > Watch::kTurned) return 0;
-  const Cause cause = known->firewall != 0 ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known, arguments[1])
-                                           : cause_by_caller(arguments[1]);
+  const Cause cause = known->firewall != 0
+                          ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known, arguments[1])
+                          : cause_by_caller(arguments[1]);
   if (cause == Cause::kOther) return 0;
   const FlowKey& flow = packet->flow;
   if (Question* question = questions.find(peer_of(flow.client, flow.end, flow.is_tcp != 0, true)))

@@ -20,7 +20,8 @@ namespace ff::bpf {
                                     sizeof word) != 0)
     return true;
   const uint64_t id = __builtin_bswap64(word) & (UINT64_MAX >> 8 * (IdPlace::kLongest - length));
-  const bool is_matchs = static_cast<uint32_t>(id ^ ours.id) == 0 && static_cast<uint8_t>(id >> 32) >= kFirstMatchTag;
+  const bool is_matchs =
+      static_cast<uint32_t>(id ^ ours.id) == 0 && static_cast<uint8_t>(id >> 32) >= kFirstMatchTag;
   return (first & ours.place.absent_with) == 0 && id != 0 && id != ours.id && !is_matchs;
 }
 

@@ -148,7 +148,9 @@ def test_a_udp_flow_outlives_its_ports_rule_but_not_its_container(lab: Lab) -> N
     ],
     ids=["no forwarding", "black hole"],
 )
-def test_a_udp_player_is_told_if_the_host_does_not_forward_it(lab: Lab, port: int, harm: str, repair: str) -> None:
+def test_a_udp_player_is_told_if_the_host_does_not_forward_it(
+    lab: Lab, port: int, harm: str, repair: str
+) -> None:
     match = Match(lab, port - 7400)
     match.claim(port)
     player = Player(lab, UDP, port)

@@ -10,9 +10,9 @@ import time
 from collections.abc import Iterator
 
 import pytest
-import echo_matches
 from containers import add_container
 from echo_matches import INNER_PORT, ask_agent, at, backend_target, hand_over, matches_lab
+from echo_matches import claim as claim_with
 from harness import (
     ECHO_PORT,
     Lab,
@@ -47,7 +47,7 @@ Ends = tuple[socket.socket, socket.socket]
 
 def claim(lab: Lab, ports: int | str, targets: list[str]) -> None:
     """One server has all of these ports."""
-    echo_matches.claim(lab, ports, targets, "--shared")
+    claim_with(lab, ports, targets, "--shared")
 
 
 @pytest.fixture(scope="module")

@@ -8,8 +8,8 @@
 #include "control/claim_request.h"
 #include "control/operate/admin_client.h"
 #include "control/registry/mirror.h"
-#include "io/clock.h"
 #include "fabric/base/server_ids.h"
+#include "io/clock.h"
 
 namespace ff {
 namespace {
@@ -46,7 +46,8 @@ std::string with_tag(const Settings& settings, const std::string& id, uint8_t ta
 }
 
 AdminResponse server_id_response(const json& status, const std::string& name,
-                                 const std::set<std::string>& hidden_services, const Settings& settings, uint8_t tag) {
+                                 const std::set<std::string>& hidden_services, const Settings& settings,
+                                 uint8_t tag) {
   std::set<std::string> ids;  // After a rename, two backends may stand for one server.
   for (const json& backend : status["backends"]) {
     if (hidden_services.contains(backend["service"])) continue;
