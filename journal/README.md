@@ -664,6 +664,17 @@ Entries from before 0.5.0 use these names:
 - [A crashed match's players reached the next match at the same target](bugs/next-match-at-a-target.md) (0.5.1)
 - [A macvlan container's successor got its players](bugs/replaced-macvlan-container.md) (0.5.1)
 - [A server that claimed late lost its players at its restart](bugs/restart-after-a-late-claim.md) (0.5.1)
+- [A server that bound before the last had closed got its players](bugs/overlapping-successor.md) (0.6.1)
+- [The next match reached the last one's socket address by another claim](bugs/same-socket-by-another-claim.md) (0.6.1)
+- [Claims with no name counted as one server's](bugs/nameless-claims.md) (0.6.1)
+- [A claim's end ended the lobby's players](bugs/claims-end-ended-the-lobby.md) (0.6.1)
+- [A container that came and went while the watcher waited passed on its players](bugs/container-in-a-stall.md) (0.6.1)
+- [A host without a kernel module served on a guess](bugs/missing-modules.md) (0.6.1)
+- [A firewall's slow reload ended a published port's UDP flows](bugs/slow-firewall-reload.md) (0.6.1)
+- [An ended match's id led to the next match](bugs/id-of-an-ended-match.md) (0.6.1)
+- [The next pod on the host's network got the last one's players](bugs/next-pod-on-the-hosts-network.md) (0.6.1)
+- [A host that stopped forwarding left its containers' UDP players hanging](bugs/host-stops-forwarding.md) (0.6.1)
+- [A claim that dropped an address family left those players to the next match](bugs/claim-drops-a-family.md) (0.6.1)
 
 ### The kernel path and routers
 
