@@ -102,19 +102,11 @@ void Cases::schedule(Case& open_case, Time due) {
   Pending::schedule(open_case, due);
 }
 
-// The homes leave a client alone once they have been briefed, and a process ends nothing just after a pause.
-// So a case that has lost time to one begins again, with fresh answers.
-bool Cases::renew_if_owed(Case& open_case) {
-  const Candidates candidates = open_case.candidates(node_);
-  if (!open_case.briefed || (open_case.attempt && !open_case.has_route()) ||
-      (candidates != Candidates::kDead && candidates != Candidates::kSilent) ||
-      node_.clocks.since_pause() >= kCaseLasts)
-    return false;
+void Cases::prolong(Case& open_case) {
   open_case.opened_at = node_.now();
   open_case.opened_awake_at = node_.clocks.awake();
   open_case.backlog.drop_expired(node_);
   go_wide(open_case);
-  return true;
 }
 
 void Cases::close(Case& open_case, Counter backlog_cause) {

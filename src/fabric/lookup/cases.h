@@ -27,8 +27,8 @@ class Cases : private Pending<Case, true> {
   // Null if there is no room. A new case has no `due` time, and is not wide.
   Case* find_or_open(const Key& key);
   void schedule(Case& open_case, Time due);
-  // For a case whose time is over. False if it is to be closed.
-  bool renew_if_owed(Case& open_case);
+  // Its time begins again, and so do its questions.
+  void prolong(Case& open_case);
   void close(Case& open_case, Counter backlog_cause);
 
   void take(Case& open_case, const Packet& packet, Time received, DatagramName name = {});

@@ -104,7 +104,7 @@ void Decider::pursue(Case& open_case) {
 
 void Decider::advance(Case& open_case) {
   // This process has slept through the case's end, and its verdicts and answers are as old.
-  if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline && !cases_.renew_if_owed(open_case))
+  if (node_.now() - open_case.opened_at >= kCaseLasts + kDeadline && !prolong_if_owed(open_case))
     return cases_.close(open_case, Counter::kDropNoRoute);
   note_own_host(node_, open_case);
   const bool moved = has_moved(node_, open_case);
@@ -186,16 +186,39 @@ Duration Decider::spared_for(const Case& open_case, const Facts& facts) const {
   }
   // Once that host is back, it has to be asked.
   if (may_be_a_spared_hosts(node_, open_case))
-    return std::max(longest,
-                    facts.hosts_answered ? ff::spared_for(node_, flow, dates_.latest()) : kSuspectAfter);
+    return std::max(longest, facts.hosts_answered ? spared_for_unknown_host(open_case) : kSuspectAfter);
   if (facts.candidates == Candidates::kNone)
-    return facts.homes_answered ? Duration{} : ff::spared_for(node_, flow, dates_.latest());
+    return facts.homes_answered ? Duration{} : spared_for_unknown_host(open_case);
   if (facts.new_flow && !facts.routed) {
     const Time tried_at = facts.new_flow->tried ? open_case.attempt->since : Time{};
     const Duration age = node_.now() - open_case.proposed_at().value_or(tried_at);
     if (facts.sites_lost == 0 || age < facts.silence->outage()) return {};
   }
   return longest;
+}
+
+// A host that has denied the tuple cannot have it, or other hosts' outages would prolong the wait for good.
+Duration Decider::spared_for_unknown_host(const Case& open_case) const {
+  const std::span<const NodeId> silent = dates_.latest_first();
+  const auto host = std::ranges::find_if_not(silent, std::bind_front(&Case::has_ever_denied, &open_case));
+  return host != silent.end() ? ff::spared_for(node_, open_case.key.flow, *host) : Duration{};
+}
+
+// The homes leave a client alone once they have been briefed, and a process ends nothing just after a pause.
+// And a new case would not know who has denied the tuple in a grace.
+bool Decider::prolong_if_owed(Case& open_case) {
+  const Candidates candidates = open_case.candidates(node_);
+  const bool has_lost_time = open_case.briefed && (!open_case.attempt || open_case.has_route()) &&
+                             (candidates == Candidates::kDead || candidates == Candidates::kSilent) &&
+                             node_.clocks.since_pause() < kCaseLasts;
+  const bool has_client =
+      open_case.stay.begun() &&
+      (open_case.key.flow.is_tcp() || open_case.stay.presence(node_.now()).since_packet < kCaseLasts);
+  if (!has_lost_time && !(has_client && may_be_a_spared_hosts(node_, open_case) &&
+                          spared_for_unknown_host(open_case) > Duration{}))
+    return false;
+  cases_.prolong(open_case);
+  return true;
 }
 
 void Decider::wait(Case& open_case, Duration at_most) {
@@ -233,8 +256,10 @@ bool Decider::drop_unanswerable(Case& open_case) {
   if (candidates == Candidates::kAlive) return false;
   if (candidates == Candidates::kNone && !open_case.quorum_answered(node_)) return false;
   for (const Backlog::Kept& kept : open_case.backlog.packets()) {
-    if (candidates != Candidates::kNone)
-      passing_.report_closed(open_case.key, parse_packet(kept.bytes, Direction::kToServer));
+    if (candidates == Candidates::kNone) break;
+    const Packet packet = parse_packet(kept.bytes, Direction::kToServer);
+    pass_reset_to_silent_host(node_, open_case.agreed_route().value_or(Route{}), packet);
+    passing_.report_closed(open_case.key, packet);
   }
   cases_.close(open_case, Counter::kDropNoRoute);
   return true;

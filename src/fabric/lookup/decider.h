@@ -26,6 +26,8 @@ class Decider {
   void pursue(Case& open_case);
   // A wide case's timer has run out.
   void retry(Case& open_case);
+  // For a case whose time is over. False if it is to be closed.
+  bool prolong_if_owed(Case& open_case);
   // Returns whether it has closed the case.
   bool drop_unanswerable(Case& open_case);
   // Closes the case.
@@ -41,6 +43,7 @@ class Decider {
  private:
   Facts facts_of(const Case& open_case) const;
   Duration spared_for(const Case& open_case, const Facts& facts) const;
+  Duration spared_for_unknown_host(const Case& open_case) const;
   bool needs_hosts(const Case& open_case) const;
   void do_without_homes(Case& open_case);
   void wait(Case& open_case, Duration at_most);

@@ -11,18 +11,16 @@ Duration grace_left(const Peers& peers, Duration grace, NodeId host) {
 void SilenceDates::ask() {
   if (services_.graces().back() == Duration{}) return;
   if (std::exchange(changes_seen_, peers_.changes()) != peers_.changes()) {
-    const Peer* latest = nullptr;
+    silent_.clear();
     peers_.each([&](const Peer& peer) {
-      if (!peer.is_host || peer.departed || peers_.alive(peer)) return;
-      if (latest == nullptr ||
-          std::pair(peers_.trouble(peer), peer.info.id) < std::pair(peers_.trouble(*latest), latest->info.id))
-        latest = &peer;
+      if (peer.is_host && !peer.departed && !peers_.alive(peer)) silent_.push_back(peer.info.id);
     });
-    latest_ = latest != nullptr ? latest->info.id : NodeId::kNone;
+    std::ranges::sort(silent_, {},
+                      [&](NodeId id) { return std::pair(peers_.trouble(*peers_.find(id)), id); });
   }
   const Duration watched =
       std::min({clocks_.awake() - started_at_, peers_.since_quorum(), clocks_.since_pause()});
-  if (latest_ == NodeId::kNone || watched > kAnswerDue || !peers_.has_quorum()) return;
+  if (silent_.empty() || watched > kAnswerDue || !peers_.has_quorum()) return;
   if (!questions_.due(clocks_.now())) return;
   // They take turns, since any may have restarted too.
   const auto turn = static_cast<size_t>(watched / kSuspectAfter);

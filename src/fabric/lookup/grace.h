@@ -31,8 +31,8 @@ class SilenceDates {
   void ask();
   void on_question(Peer& from);
   void on_answer(const msg::SilentHost& silent);
-  // Of the silent hosts, the one that was heard last.
-  NodeId latest() const { return latest_; }
+  // The silent hosts, by when they were last heard.
+  std::span<const NodeId> latest_first() const { return silent_; }
 
   void serialize(Archive& archive) { archive(started_at_); }
 
@@ -48,7 +48,7 @@ class SilenceDates {
   absl::flat_hash_set<NodeId> dated_;
   Periodic questions_{kSuspectAfter};
   uint64_t changes_seen_ = 0;
-  NodeId latest_ = NodeId::kNone;
+  std::vector<NodeId> silent_;
 };
 
 }  // namespace ff

@@ -68,6 +68,9 @@ void Lookup::go_wide(Node& node, Seats& seats, bool bars, msg::Numbers numbers) 
   }
   key = node.hasher.key(key.flow);
   if (!bars || has_other_homes(node, seats)) epoch_check_ = {};
+  const std::vector<NodeId> earlier = std::exchange(former_deniers_, {});
+  if (rebuild_waits_ && !has_other_homes(node, seats))
+    std::ranges::set_union(earlier, deniers_, std::back_inserter(former_deniers_));
   step_ = node.hasher.mapping().step;
   epoch_ = seats.epoch(key.shard);
   count_by_panel(seats);

@@ -68,6 +68,10 @@ class Lookup : public PendingItem {
   bool checks_homes(const Node& node) const;
   // A host that lives in a site with no forwarder keeps silence() from growing, until it denies the tuple.
   bool lacks_a_live_hosts_denial(const Node& node) const;
+  // Under an earlier id too, while the same homes have waited for a rebuild.
+  bool has_ever_denied(NodeId host) const {
+    return has_denied(host) || std::ranges::binary_search(former_deniers_, host);
+  }
   bool has_searched() const { return searched_at_.has_value(); }
   // A home waits for a dead host before it grants anything.
   bool rebuild_waits() const { return rebuild_waits_; }
@@ -135,7 +139,8 @@ class Lookup : public PendingItem {
   bool rebuild_waits_ = false;
   uint8_t bars_raised_ = 0;
   absl::InlinedVector<Named, 1> named_;
-  std::vector<NodeId> deniers_;  // Sorted.
+  std::vector<NodeId> deniers_;         // Sorted, like the next.
+  std::vector<NodeId> former_deniers_;  // A successor asks afresh.
   mutable std::array<std::pair<SiteId, uint16_t>, 2> lacking_{};
   msg::Numbers numbers_{};  // The hosts are asked about this packet's connection.
 };

@@ -106,7 +106,7 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     return node_.tunnel(route, packet.bytes, name);
   }
   if (!evidence_in(packet) && !node_.peers.alive(route.host)) {
-    node_.counters.add(Counter::kDropNoRoute);
+    if (!pass_reset_to_silent_host(node_, route, packet)) node_.counters.add(Counter::kDropNoRoute);
     return passing_.report_closed(key, packet);
   }
   const bool is_tcp = packet.kind == PacketKind::kTcp;
@@ -301,7 +301,7 @@ Time Lookups::run_timers() {
 }
 
 void Lookups::retry(Case& open_case) {
-  if (node_.now() - open_case.opened_at >= kCaseLasts && !cases_.renew_if_owed(open_case))
+  if (node_.now() - open_case.opened_at >= kCaseLasts && !decider_.prolong_if_owed(open_case))
     return cases_.close(open_case, Counter::kDropNoRoute);
   open_case.backlog.drop_expired(node_);
   if (open_case.is_wide()) return decider_.retry(open_case);

@@ -122,4 +122,12 @@ void Passing::report_closed(const Key& key, const Packet& packet) {
   node_.transport.send(seats_.nearest_voter(key.shard), closed);
 }
 
+bool pass_reset_to_silent_host(Node& node, Route route, const Packet& packet) {
+  if (!packet.has(tcp::kRst) || route.hold == HoldId::kNone || node.peers.health(route.host) == Health::kDead)
+    return false;
+  node.counters.add(Counter::kTunnelled);
+  node.tunnel(route, packet.bytes, {});
+  return true;
+}
+
 }  // namespace ff

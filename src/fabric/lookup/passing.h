@@ -46,4 +46,8 @@ class Passing {
   PendingResets& resets_;
 };
 
+// TCP sends a RST only once, and the host may only be stalled. Its gate checks the number. False if the
+// packet is none, or has no way.
+bool pass_reset_to_silent_host(Node& node, Route route, const Packet& packet);
+
 }  // namespace ff

@@ -39,7 +39,8 @@ bool Witnesses::take(const msg::Moved& moved) {
   if (vote == nullptr) return false;
   if (packet.has(tcp::kRst)) {
     if (is_too_old(node_, moved.received)) return false;
-    node_.counters.add(Counter::kDropNoRoute);
+    if (vote->finished || !pass_reset_to_silent_host(node_, vote->route(), packet))
+      node_.counters.add(Counter::kDropNoRoute);
     on_closed({key.flow, packet.seq});
     return true;
   }

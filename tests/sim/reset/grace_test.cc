@@ -92,6 +92,22 @@ TEST(Grace, OutlastsTheLossOfEveryVote) {
   }
 }
 
+TEST(Grace, IsThenNotProlongedByOtherHostsOutages) {
+  Plan plan = Patient::plan_of({1, 1, 1}, kResetAfter);
+  plan.ledgers = false;
+  Patient stage(std::move(plan));
+  stage.hosts_of(0).front()->power_off();
+  stage.kill_every_forwarder(0ms);
+  stage.run_for(5s);
+  stage.hosts_of(1).front()->set_unplugged(true);
+  stage.run_for(kResetAfter - 4s);
+  const ptrdiff_t reset_in_time = stage.reset();
+  EXPECT_GT(reset_in_time, 10);
+  stage.hosts_of(1).front()->set_unplugged(false);
+  stage.run_for(5s);
+  EXPECT_EQ(stage.reset(), reset_in_time);
+}
+
 TEST(Grace, TcpGoesOnSoonAfterItThoughItHasBackedOff) {
   Plan plan = Patient::plan_of({1, 1, 1}, kResetAfter);
   plan.traffic.retransmit.reset();

@@ -83,5 +83,23 @@ TEST(OwedResets, CostNoProbeInACalm) {
   EXPECT_EQ(stage.fleet.counters()[Counter::kProbeKeepalive], 0U);
 }
 
+// After a long rest no forwarder has its route.
+TEST(OwedResets, AClientsOwnWaitsForAStalledAgent) {
+  for (const Duration rest : {0s, 30s}) {
+    for (const SiteId ingress : {0, 1}) {
+      Kicking stage(Kicking::plan_of({}), ingress);
+      stage.run_for(rest);
+      stage.host().pause();
+      stage.run_for(400ms);
+      for (Client& client : stage.players.clients()) client.leave(End::kAborted);
+      stage.run_for(2s);
+      stage.host().resume();
+      stage.run_for(500ms);
+      EXPECT_EQ(std::ranges::count(stage.world.history.connections(), false, &Connection::server_gave_up), 0)
+          << rest / 1s << " s, at site " << int{ingress};
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff::lab::sim
