@@ -403,6 +403,8 @@ Entries from before 0.5.0 use these names:
 
 ### Resetting a dead host's clients
 
+- [A client's RST was dropped while its agent stalled](bugs/clients-reset-in-a-stall.md) (0.6.1)
+- [Other hosts' outages prolonged a dead host's grace](bugs/grace-prolonged.md) (0.6.1)
 - [A silent UDP client was never told of its host's end](bugs/case-ends-before-its-error.md) (0.6.1)
 - [A server's RST that the fabric lost was never sent again](bugs/servers-reset-sent-once.md) (0.6.1)
 - [A forgotten host's tuples were only in memory](bugs/closed-tuples.md) (0.4.0)
