@@ -257,6 +257,30 @@ TEST(ALateHandshake, IsNotResetByTheVerdictOnItsHost) {
   }
 }
 
+// The same, but the router moves the client between its last SYN and its ACK.
+TEST(KnownIssueResets, ALateHandshakeThatEndsAtAnotherSiteGoesOn) {
+  ptrdiff_t reset = 0;
+  for (Duration moves_after = 450ms; moves_after <= 700ms; moves_after += 25ms) {
+    Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0));
+    stage.world.findings.collect();
+    stage.place_in(2);
+    stage.stay_at(0, {});
+    auto send = std::move(stage.world.send_to_player);
+    stage.world.send_to_player = [&, from = stage.world.now() + 500ms](SiteId site, Bytes packet) {
+      if (stage.world.now() >= from) send(site, packet);
+    };
+    stage.players.connect_newcomers(24, 100ms);
+    stage.run_for(450ms);
+    stage.set_split(2, true);
+    stage.run_for(moves_after);
+    stage.stay_at(1, 1450ms - moves_after);
+    stage.set_split(2, false);
+    stage.run_for(1s);
+    reset += stage.reset();
+  }
+  expect_known_issue("were reset", [&] { EXPECT_EQ(reset, 0) << "were reset"; });
+}
+
 // Site 1 reaches the servers of site 2 only through site 0, whose forwarders crash and cannot register again.
 ptrdiff_t reset_at_a_startup_forwarder(bool loses_its_fetch) {
   Steered stage(punctual_plan({1, 1, 1}, /*udp=*/0, 100ms, Kind::kMixed));
