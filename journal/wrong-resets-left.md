@@ -1,4 +1,4 @@
-# Three wrong resets that stay
+# Wrong resets that stay
 
 None of these has a fix that was built. This says how far each got.
 
@@ -15,3 +15,7 @@ would make their resets late after a real loss. The age of the vote would tell t
 | Write the table back at a stop | It covers no crash, and puts up to a whole table's writing into every restart. |
 
 **A served UDP player was refused once,** in `kernel.host_firewall` under [stolen cores](stolen-cores.md). No output was kept, and it was not reproduced.
+
+**Two seeds of a campaign.** With handovers drawn and servers' RSTs demanded, 4,000 runs from seed 740000001 had no hang, and no finding that we could lay to a handover.
+They had 12 wrong UDP resets at an isolated site, which is a stated limit, and two others. Both of those come with an operator's removal of sites, and are the known issue `removed-site-resets`. Their causes are from one reading of each trace.
+A late answer (740002716) and a refusal in a calm (740003843) also show in 0.6.0, and were not traced.

@@ -91,6 +91,17 @@ TEST_F(UnseenPackets, AServerIsToldOfAClientThatHasWrittenAndAborted) {
   EXPECT_TRUE(send({.seq = kIsn + 9, .flags = kRst}));
 }
 
+TEST_F(UnseenPackets, AndOfOneThatHasOnlyAborted) {
+  restart_agent();
+  answer_for(3s, kUnusedAck);
+  fabric.to_players.clear();
+  send({.seq = kIsn, .flags = kRst});  // Its answer to a probe.
+  EXPECT_TRUE(std::ranges::any_of(fabric.to_players, [](const Owned& packet) {
+    return parse_packet(packet, Direction::kToClient).ack == kIsn + 1;
+  })) << "which draws an exact RST";
+  EXPECT_TRUE(send({.seq = kIsn + 1, .flags = kRst}));
+}
+
 TEST_F(UnseenPackets, AServerWithOnlyACookieResetsNobodyWhileThatIsGood) {
   restart_agent();
   answer_for(110s, kNoSocket);

@@ -62,6 +62,8 @@ void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets:
   // A socket that has taken the RST answers with its own. One that has not sends an ACK, which draws an exact
   // RST from a client that has closed (RFC 5961, 3.2).
   if (may_have_closed(*hold, packet, to_seconds(node_.now()))) tcp_.ends.prompt_server(*hold);
+  if (const std::optional<Segment> ack = unseen_handshakes::reply_to_reset(*hold, packet))
+    tcp_.ends.send_to_client(*hold, *ack, Counter::kProbeHalfOpen);
   if (belongs) return;
   node_.counters.add(Counter::kDropOutOfWindow);
   // The route of a client that is being heard must not be lost to a straggler.

@@ -28,4 +28,11 @@ inline bool is_kept_from_client(const Hold& hold, const Packet& reply, Seconds n
   return hold.one_isn && proves_nothing(hold, reply, now);
 }
 
+// A closed client answers a probe with a RST one short of the number that an open server needs. This ACK
+// draws the exact one, and a client that is still connecting ignores it.
+inline std::optional<Segment> reply_to_reset(const Hold& hold, const Packet& packet) {
+  if (!is_in_doubt(hold) || !packet.has(tcp::kRst) || packet.seq != hold.attempt_isn) return std::nullopt;
+  return Segment{hold.attempt_server_isn + 1, hold.attempt_isn + 1, tcp::kAck, UINT16_MAX};
+}
+
 }  // namespace ff::unseen_handshakes
