@@ -114,6 +114,7 @@ Entries from before 0.5.0 use these names:
 
 ### Splits and overlapping faults
 
+- [Wrong resets that stay](wrong-resets-left.md) (0.6.1)
 - [A UDP flow that is cut off gets no error](no-guess-in-a-split.md) (0.5.0)
 - [A dark site, and then a second fault](dark-site-and-a-second-fault.md) (0.3.0)
 - [Even splits](even-split.md) (0.1.0)
