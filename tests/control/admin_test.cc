@@ -97,6 +97,27 @@ TEST_F(AdminTest, ThePageTellsOfEventsAndKeepsTextAsText) {
                                 HasSubstr("&lt;script&gt;"), Not(HasSubstr("<script"))));
 }
 
+TEST_F(AdminTest, ACrowdOfQuestionsDoesNotHoldUpThePacketThread) {
+  constexpr int kCrowd = 20;
+  HttpClient http;
+  std::vector<std::unique_ptr<HttpClient::Request>> requests(kCrowd);
+  for (auto& request : requests)
+    request = http.start(fmt::format("http://{}/flow?client=192.0.2.1:9&service=192.0.2.2:9&protocol=tcp",
+                                     address.to_string()));
+  for (const Time end = clock_now() + 200ms; clock_now() < end;) http.run(1ms);
+  int answered = 0;
+  const auto slowly = [&](const Flow& /*flow*/) {
+    std::this_thread::sleep_for(5ms);
+    return json(++answered);
+  };
+  for (const Time end = clock_now() + 60s; answered < kCrowd && clock_now() < end; http.run(1ms)) {
+    const int before = answered;
+    admin.answer({.status = [&] { return machine; }, .control = [&] { return control; }, .flow = slowly});
+    EXPECT_LE(answered - before, 1);
+  }
+  EXPECT_EQ(answered, kCrowd);
+}
+
 TEST_F(AdminTest, AFlowNeedsItsWholeTuple) {
   EXPECT_EQ(fetch("/flow?client=[2001:db8::7]:9&service=[2001:db8::1]:443&protocol=tcp"),
             "\"[2001:db8::7]:9\"\n");

@@ -17,6 +17,9 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxQuestions = 128;
+constexpr int kAnswersTakeOneIn = 4;  // Of the packet thread's time.
+constexpr Duration kAnswersAtOnce = 2ms;
+constexpr Duration kLongestAnswer = 25ms;  // Any longer one has met a pause of the process.
 constexpr Duration kEventInterval = 1s;
 
 AdminResponse json_response(const json& value) {
@@ -90,6 +93,7 @@ Admin::Admin(Background& background, const Config& config, const Endpoint& addre
       copy_(std::move(copy)),
       handovers_(background, config),
       timer_(background.io()),
+      rest_(background.io()),
       server_(background, address, config, std::bind_front(&Admin::route, this)) {
   look_for_events();
 }
@@ -116,24 +120,50 @@ void Admin::look_for_events() {
   });
 }
 
-void Admin::ask(Question question) {
+void Admin::ask(Question question, Cost cost) {
   {
     const std::lock_guard lock(mutex_);
-    if (questions_.size() == kMaxQuestions) questions_.pop_front();
-    questions_.push_back(std::move(question));
+    std::deque<Question>& queue = questions_.at(static_cast<size_t>(cost));
+    if (queue.size() == kMaxQuestions) queue.pop_front();
+    queue.push_back(std::move(question));
   }
   wake_();
 }
 
-void Admin::answer(const Inspector& inspector) {
-  std::deque<Question> questions;
-  {
-    const std::lock_guard lock(mutex_);
-    questions.swap(questions_);
+std::optional<Admin::Question> Admin::take_question() {
+  const std::lock_guard lock(mutex_);
+  for (size_t tries = 0; tries < questions_.size(); ++tries) {
+    std::deque<Question>& queue = questions_.at(turn_++ % questions_.size());
+    if (queue.empty()) continue;
+    Question question = std::move(queue.front());
+    queue.pop_front();
+    return question;
   }
-  for (const Question& question : questions) question(inspector);
-  // They hold parts of connections, which belong to the background thread.
-  if (!questions.empty()) background_.post([done = std::move(questions)] {});
+  return std::nullopt;
+}
+
+void Admin::wake_at(Time time) {
+  if (std::exchange(woken_at_, time) == time) return;
+  background_.post([this, time] {
+    rest_.expires_after(time - clock_now());
+    rest_.async_wait([this](const boost::system::error_code& error) {
+      if (!error) wake_();
+    });
+  });
+}
+
+void Admin::answer(const Inspector& inspector) {
+  for (Time now = clock_now(); now >= answers_at_;) {
+    std::optional<Question> question = take_question();
+    if (!question) return;
+    (*question)(inspector);
+    // It holds parts of connections, which belong to the background thread.
+    background_.post([done = std::move(question)] {});
+    const Time began = std::exchange(now, clock_now());
+    answers_at_ = std::max(answers_at_, now - kAnswersTakeOneIn * kAnswersAtOnce) +
+                  kAnswersTakeOneIn * std::min(now - began, kLongestAnswer);
+  }
+  wake_at(answers_at_);
 }
 
 void Admin::with_status(std::function<void(const json&)> use, bool with_verdicts) {
@@ -175,19 +205,21 @@ void Admin::serve_endings(const AdminRequest& request, AdminServer::Reply reply)
     return reply({400,
                   "Expected /endings?client=WHO&service=WHO, with at least one ADDRESS, ADDRESS:PORT or "
                   "NETWORK/BITS\n"});
-  ask([this, clients, services, reply = std::move(reply)](const Inspector& inspector) {
-    std::vector<Ending> found;
-    bool has_older = false;
-    for (const EndingLog* log : inspector.endings)
-      has_older |= find_endings(*log, *clients, *services, found);
-    background_.post([this, reply, has_older, found = std::move(found), control = inspector.control()] {
-      host_names_.observe(control.registry.membership);
-      nlohmann::json answer =
-          endings_json(found, host_names_, control.config->settings.services, clock_now());
-      answer["has_older"] = has_older;
-      reply(json_response(answer));
-    });
-  });
+  ask(
+      [this, clients, services, reply = std::move(reply)](const Inspector& inspector) {
+        std::vector<Ending> found;
+        bool has_older = false;
+        for (const EndingLog* log : inspector.endings)
+          has_older |= find_endings(*log, *clients, *services, found);
+        background_.post([this, reply, has_older, found = std::move(found), control = inspector.control()] {
+          host_names_.observe(control.registry.membership);
+          nlohmann::json answer =
+              endings_json(found, host_names_, control.config->settings.services, clock_now());
+          answer["has_older"] = has_older;
+          reply(json_response(answer));
+        });
+      },
+      Cost::kSearch);
 }
 
 void Admin::serve_server_id(const AdminRequest& request, AdminServer::Reply reply) {
@@ -217,18 +249,24 @@ void Admin::serve_targets(AdminServer::Reply reply) {
 }
 
 void Admin::serve_busiest(AdminServer::Reply reply) {
-  ask([this, reply = std::move(reply)](const Inspector& inspector) {
-    background_.post([reply, sample = inspector.sample()] { reply(json_response(busiest_json(sample))); });
-  });
+  ask(
+      [this, reply = std::move(reply)](const Inspector& inspector) {
+        background_.post(
+            [reply, sample = inspector.sample()] { reply(json_response(busiest_json(sample))); });
+      },
+      Cost::kSearch);
 }
 
 void Admin::serve_networks(const AdminRequest& request, AdminServer::Reply reply) {
   size_t from = 0;
   if (request.query.contains("from") && !absl::SimpleAtoi(request.query.at("from"), &from))
     return reply({400, "Expected /networks[?from=NUMBER]\n"});
-  ask([this, from, reply = std::move(reply)](const Inspector& inspector) {
-    background_.post([reply, slice = inspector.entrances(from)] { reply(json_response(slice.to_json())); });
-  });
+  ask(
+      [this, from, reply = std::move(reply)](const Inspector& inspector) {
+        background_.post(
+            [reply, slice = inspector.entrances(from)] { reply(json_response(slice.to_json())); });
+      },
+      Cost::kSearch);
 }
 
 void Admin::route(const AdminRequest& request, AdminServer::Reply reply) {

@@ -32,7 +32,7 @@ class Admin {
         std::function<std::string()> reload, AdminServer::Handler claims = {},
         std::function<CopyReport(bool with_entries)> copy = {});
 
-  // On the packet thread.
+  // On the packet thread. Anybody on the machine may ask, so this takes only a share of that thread's time.
   void answer(const Inspector& inspector);
   // On the background thread.
   void set_keys(const std::vector<ClusterKey>& keys) { server_.set_keys(keys); }
@@ -41,7 +41,12 @@ class Admin {
  private:
   using Question = std::function<void(const Inspector&)>;
 
-  void ask(Question question);
+  // Each has a queue, so that searches of whole tables do not crowd out the rest.
+  enum class Cost : uint8_t { kSmall, kSearch };
+
+  void ask(Question question, Cost cost = Cost::kSmall);
+  std::optional<Question> take_question();
+  void wake_at(Time time);
   void with_status(std::function<void(const nlohmann::json&)> use, bool with_verdicts = false);
   void route(const AdminRequest& request, AdminServer::Reply reply);
   void serve_flow(const AdminRequest& request, AdminServer::Reply reply);
@@ -63,8 +68,12 @@ class Admin {
   EventLog events_;
   HostNames host_names_;
   boost::asio::steady_timer timer_;
+  boost::asio::steady_timer rest_;
   std::mutex mutex_;
-  std::deque<Question> questions_;
+  std::array<std::deque<Question>, 2> questions_;  // By cost.
+  size_t turn_ = 0;
+  Time answers_at_{};  // The packet thread's.
+  Time woken_at_{};    // Likewise.
   AdminServer server_;
 };
 
