@@ -15,11 +15,13 @@
 #include "host/ways_out.h"
 #include "io/bpf_object.h"
 #include "io/devices.h"
+#include "io/ipsec_policies.h"
 #include "io/netlink.h"
 #include "io/network_watch.h"
 #include "io/tun.h"
 #include "io/untracking.h"
 #include "kernel/host_maps.h"
+#include "wire/tunnel_tokens.h"
 
 namespace ff {
 
@@ -44,7 +46,10 @@ class HostHooks {
   std::vector<Flow> take_unreached_flows() { return unreached_.take(); }
   bool has_dropped(const Flow& flow) const { return unreached_.has_dropped(flow); }
   bool take_no_socket(const Flow& flow) const { return unreached_.take_no_socket(flow); }
-  void answer_for(NodeId host) const { programs_.map<uint32_t, NodeId>("echoed_map").put(0, host); }
+  void answer_for(NodeId host, const std::vector<ClusterKey>& keys) const {
+    programs_.map<uint32_t, KernelEcho::Passwords>("passwords_map").put(0, TunnelTokens(keys).echo_passwords(host));
+    programs_.map<uint32_t, NodeId>("echoed_map").put(0, host);
+  }
   void mute_until(uint64_t ns) const { programs_.map<uint32_t, uint64_t>("muted_map").put(0, ns); }
   LostResets& lost_resets() { return lost_resets_; }
   HostServers& servers() { return servers_; }
@@ -73,9 +78,11 @@ class HostHooks {
   SourceRules source_rules_;
   Netlink netlink_;
   Netlink packet_threads_netlink_;
-  ExitMemory exit_memory_{programs_.share<ExitTable>("exit_table_map").data(), [this](const Endpoint& to) {
-                            return find_way_to_exit(packet_threads_netlink_, own_.address, to);
-                          }};
+  IpsecPolicies ipsec_{own_};
+  ExitMemory exit_memory_{
+      programs_.share<ExitTable>("exit_table_map").data(),
+      [this](const Endpoint& to) { return find_way_to_exit(packet_threads_netlink_, own_.address, to); },
+      [this](const Endpoint& exit) { return ipsec_.cover(exit); }};
   Untracking untracking_;
   UnreachedFlows unreached_{programs_};
   LostResets lost_resets_{programs_};

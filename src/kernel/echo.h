@@ -10,11 +10,13 @@
 BPF_MAP(echoed, uint32_t, ff::NodeId, BPF_MAP_TYPE_ARRAY, 1);
 // It answers for none until then, in nanoseconds since the boot.
 BPF_MAP(muted, uint32_t, uint64_t, BPF_MAP_TYPE_ARRAY, 1);
+BPF_MAP(passwords, uint32_t, ff::KernelEcho::Passwords, BPF_MAP_TYPE_ARRAY, 1);
 
 namespace ff::bpf {
 
 // At a device's ingress, with the agent's address. It returns TC_ACT_UNSPEC for any other packet. An answer
-// puts the host's verdict off, so its connections may go on for as much longer.
+// to a monitor puts the host's verdict off, so its connections may go on for as much longer. One to a
+// stranger does not.
 [[gnu::noinline]] static int echoing(__sk_buff* skb, const Endpoint& agent, SlotsControl* slots) {
   constexpr size_t kLongest = ETH_HLEN + headers::kIpv6Bytes + headers::kUdpBytes + KernelEcho::kBytes;
   Skb packet(skb);
@@ -31,7 +33,9 @@ namespace ff::bpf {
       muted_until == nullptr || now_ns < *muted_until)
     return TC_ACT_UNSPEC;
 
-  if (slots != nullptr) slots->renew(now_ns, kKernelLease / 1ns);
+  const KernelEcho::Passwords* known = passwords.find(0);
+  if (slots != nullptr && known != nullptr && echo.knows_one_of(*known))
+    slots->renew(now_ns, kKernelLease / 1ns);
   KernelEcho::make_answer(datagram.data());
   call<BPF_FUNC_skb_store_bytes>(skb, skb->len - sizeof(datagram), datagram.data(), sizeof(datagram),
                                  uint64_t{0});

@@ -50,6 +50,8 @@ void KernelTunnels::find_memory() {
     const TunnelProbe probe{header, to, device_, thread_, padding};
     run_tc_program(program, to.address.is_v4(), {reinterpret_cast<const uint8_t*>(&probe), sizeof(probe)});
   };
+  ipsec_.emplace(own_);
+  memory_.needs_socket = [this](const Endpoint& host) { return ipsec_->cover(host); };
   memory_.source->ports = ports_.emplace(own_).ports();
 }
 

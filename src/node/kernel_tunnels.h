@@ -5,6 +5,7 @@
 #include <future>
 
 #include "control/config/config.h"
+#include "io/ipsec_policies.h"
 #include "node/forwarder_programs.h"
 #include "node/tunnel_ports.h"
 
@@ -35,6 +36,7 @@ class KernelTunnels {
   uint16_t thread_;
   Endpoint own_;
   std::optional<TunnelPorts> ports_;  // Taken late, when the nodes' own ports have been.
+  std::optional<IpsecPolicies> ipsec_;
   size_t most_slots_;
   std::function<unsigned()> attach_;
   RouteMemory memory_;

@@ -38,6 +38,7 @@ class Link {
   virtual int fd() const = 0;
   virtual Batch receive(Time now) = 0;
   virtual void send_to_player(const IpAddress& player, Bytes packet) = 0;
+  virtual void set_keys(const Keys& /*keys*/) {}
   virtual void flush() = 0;
   // Packets that the kernel refused or had no room for, and datagrams with a broken frame.
   virtual uint64_t drops() const = 0;

@@ -1,5 +1,5 @@
 // A node is ready for new services only when its machine's network is. This hands each version to the link,
-// and the link's outcome to the state machine and the control plane.
+// and the link's outcome to the state machine and the control plane. The link gets the keys with them.
 #pragma once
 
 #include "control/control_plane.h"
@@ -12,6 +12,7 @@ class ServiceRelay {
   // At each pass. True if the network has just got the latest services.
   bool tick(ControlPlane& control, Link& link, LiveServices& services) {
     const Settings& settings = control.config().settings;
+    link.set_keys(settings.keys);
     const std::pair latest(settings.service_change.version, services.lists());
     if (std::exchange(given_, latest) != latest) {
       link.set_services(settings);

@@ -21,6 +21,9 @@ struct KernelEcho {
   static constexpr uint8_t kDscp = 48;
   static constexpr size_t kBytes = 20;
   using Datagram = std::array<uint8_t, kBytes>;
+  // A monitor's nonce begins with the host's password, which only a holder of the key can work out. There is
+  // one for each key that the host accepts.
+  using Passwords = std::array<uint32_t, 3>;
 
   static bool is(Bytes datagram) { return datagram.size() == kBytes && datagram[0] == kMarker; }
   static KernelEcho read(const uint8_t* at) {
@@ -35,6 +38,11 @@ struct KernelEcho {
     return datagram;
   }
   static void make_answer(uint8_t* question) { store_be(question + kKindAt, kAnswer); }
+
+  bool knows_one_of(const Passwords& passwords) const {
+    const auto offered = static_cast<uint32_t>(nonce >> 32);
+    return offered != 0 && (offered == passwords[0] || offered == passwords[1] || offered == passwords[2]);
+  }
 
   NodeId host = NodeId::kNone;
   uint64_t nonce = 0;

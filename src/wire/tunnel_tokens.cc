@@ -50,6 +50,15 @@ uint64_t TunnelTokens::make(const Flow& flow, NodeId from, NodeId host, HoldId h
   return hash(keys_.front(), flow, from, host, hold);
 }
 
+// No tunnel comes from kNone, so no token gives one away.
+KernelEcho::Passwords TunnelTokens::echo_passwords(NodeId host) const {
+  KernelEcho::Passwords passwords{};
+  for (size_t at = 0; at < std::min(keys_.size(), passwords.size()); ++at)
+    passwords[at] =
+        std::max(static_cast<uint32_t>(hash(keys_[at], {}, NodeId::kNone, host, HoldId::kNone)), 1U);
+  return passwords;
+}
+
 bool TunnelTokens::accepts(const TunnelHeader& header, const Flow& flow, NodeId host) const {
   return std::ranges::any_of(keys_, [&](const auto& key) {
     return hash(key, flow, header.from, host, header.hold) == header.token;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "packet/flow.h"
+#include "wire/kernel_echo.h"
 #include "wire/keys.h"
 #include "wire/siphash.h"
 #include "wire/tunnel.h"
@@ -18,6 +19,8 @@ class TunnelTokens {
   uint64_t make(const Flow& flow, NodeId from, NodeId host, HoldId hold) const;
   // Under any of the keys.
   bool accepts(const TunnelHeader& header, const Flow& flow, NodeId host) const;
+  // The first is the signing key's, and the spare ones are 0.
+  KernelEcho::Passwords echo_passwords(NodeId host) const;
   // For the tunnels that go the other way: see reply_tunnel.h.
   const std::vector<SipKey>& reply_keys() const { return reply_keys_; }
 

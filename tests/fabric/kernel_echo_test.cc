@@ -6,6 +6,7 @@
 
 #include "fabric/base/timing.h"
 #include "tests/fabric/wired_fabric.h"
+#include "wire/tunnel_tokens.h"
 
 namespace ff {
 namespace {
@@ -37,6 +38,18 @@ TEST(KernelEcho, PutsTheVerdictOffForFiveSeconds) {
   const Duration took = verdict_after([](Owned& datagram) { KernelEcho::make_answer(datagram.data()); });
   EXPECT_GT(took, kStallAllowed);
   EXPECT_LT(took, kStalledIsDeadAfter + kBeat);
+}
+
+TEST(KernelEcho, AMonitorsQuestionHasTheHostsPassword) {
+  const TunnelTokens tokens(WiredFabric().settings.keys.cluster);
+  int questions = 0;
+  verdict_after([&](Owned& datagram) {
+    const KernelEcho echo = KernelEcho::read(datagram.data());
+    EXPECT_TRUE(echo.knows_one_of(tokens.echo_passwords(echo.host)));
+    EXPECT_FALSE(echo.knows_one_of(tokens.echo_passwords(NodeId{99})));
+    ++questions;
+  });
+  EXPECT_GT(questions, 0);
 }
 
 TEST(KernelEcho, ItsOwnQuestionDoesNot) {

@@ -14,7 +14,9 @@ class Stall {
     // Only a holder of the key can work it out, and each answer uses it up.
     const HoldId when{static_cast<uint32_t>(to_wire(node.now()))};
     if (!nonce_) {
-      nonce_ = node.transport.tokens().make({}, node.self.id, host.id, when);
+      const TunnelTokens& tokens = node.transport.tokens();
+      nonce_ = uint64_t{tokens.echo_passwords(host.id).front()} << 32 |
+               static_cast<uint32_t>(tokens.make({}, node.self.id, host.id, when));
       asked_at_ = {node.clocks.awake(), node.now()};
     }
     const KernelEcho::Datagram question = KernelEcho::question(node.self.site, host.id, *nonce_);

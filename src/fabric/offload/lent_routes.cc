@@ -126,6 +126,7 @@ void LentRoutes::release(const Host& host) {
 
 void LentRoutes::review(Peer& peer, Host& host) {
   LentHost& lent = memory_.hosts[LentHost::place_of(host.tag)];
+  if (memory_.needs_socket(lent.endpoint)) return store_once(lent.tag, uint32_t{0});
   const bool is_direct = node_.peers.alive(peer) && node_.transport.paths().is_direct(peer);
   // While an agent is away, only a tunnel gets through, by the host's kernel.
   const uint32_t tag = is_direct || node_.peers.stalled(peer) ? host.tag : 0;

@@ -17,6 +17,8 @@ struct RouteMemory {
   TunnelSource* source = nullptr;  // It has its ports.
   std::function<void(const Endpoint& to, const TunnelHeader& header, uint32_t padding)> probe;
   KernelRules rules{};  // Only one of a process's forwarders has them.
+  // Whether the operator's IPsec covers that host. The kernel's tunnels would go round it.
+  std::function<bool(const Endpoint& host)> needs_socket = [](const Endpoint& /*host*/) { return false; };
 };
 
 struct RouteTable {

@@ -76,7 +76,7 @@ LentExit ReplySender::describe(const ExitChoice::Candidate& candidate, Peer& pee
   const bool v4 = to.address.is_v4();
   const auto [known, is_new] = ways_.try_emplace(candidate.id);
   if (is_new && v4 == from.address.is_v4()) known->second = memory_->find_way(to);
-  const ExitMemory::Way way = known->second;
+  const ExitMemory::Way way = memory_->needs_socket(to) ? ExitMemory::Way{} : known->second;
   LentExit exit{{from, to, node_.self.site, 0, {candidate.id, node_.self.id, candidate.pass}}, way.device, 0};
   if (way.mtu > ReplyWrapping::bytes(v4) && candidate.hears_tunnels() && fresh_pass(candidate) != 0 &&
       transport_.paths().is_direct(peer)) {

@@ -20,6 +20,8 @@ struct ExitMemory {
 
   ExitTable* table = nullptr;
   std::function<Way(const Endpoint& to)> find_way;
+  // Whether the operator's IPsec covers that exit. Tunnels would go round it.
+  std::function<bool(const Endpoint& exit)> needs_socket = [](const Endpoint& /*exit*/) { return false; };
 };
 
 class ReplySender final : public Ports {
