@@ -115,6 +115,7 @@ void drain(Session& session) {
 void undrain(Session& session) {
   bool with_site = false;
   if (names_a_site(session)) {
+    session.require_member(session.operations.site_named(session.options.target));
     session.operations.set_servers_draining(session.options.target, false);
   } else {
     const Target target(session);

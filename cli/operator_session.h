@@ -28,6 +28,8 @@ struct Session {
   Survey survey_what_answers();
   // The parts of the target, which must look like `form`, such as "SITE/HOST[/BACKEND]".
   std::vector<std::string> target_parts(std::string_view form, size_t fewest, size_t most) const;
+  // Throws if the site is being removed, which could then never end.
+  void require_member(SiteId site);
   // Throws unless the operator has overruled it.
   void heed(const Objection& objection) const;
   // The same, once a node that has only just stopped has had the time to be declared dead.

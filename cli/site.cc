@@ -83,6 +83,7 @@ void drain(Session& session, const SiteTarget& target) {
 }
 
 void undrain(Session& session, const SiteTarget& target) {
+  if (!target.forwarder) session.require_member(target.site);
   set_draining(session, target, false);
   Survey survey = session.surveyor.read(session.operations);
   const SurveyedSite& site = survey.sites[target.site];

@@ -57,6 +57,8 @@ def test_a_site_joins_and_others_leave(fabric: Fabric) -> None:
         eventually(lambda: fabric.stored("drain/east"))
         command.kill()
     eventually(lambda: standings(fabric)["east"] == "removed")
+    for group in ("site", "backend"):
+        assert "site add east" in fabric.run(group, "undrain", "east", status=1)
     assert "is draining: its hosts have" in fabric.run("site", "remove", "east")
     assert {site: fabric.play(port)[0] for site, port in players.items()} == {site: site for site in players}
     fabric.run("site", "add", "east", "--wait")
