@@ -192,6 +192,8 @@ struct ControlPlane::Parts {
     const Registry::View seen = registry.view();
     OperatorsWord word;
     if (seen.membership) word.panels = seen.membership->site_record.terms;
+    if (seen.membership && seen.membership->site_record.stored_at == EtcdRevision::kNone)
+      word.founding_sites = seen.membership->site_record.names;
     for (const auto& [backend, setting] : seen.overrides) {
       if (setting.draining) word.drained_backends.insert(backend);
     }

@@ -123,3 +123,12 @@ def test_a_dead_hosts_claim_holds_up_the_removal_of_its_port(fabric: Fabric) -> 
     fabric.kill("east-agent")
     assert "claim on port 7778" in apply(fabric, service("game", 7777), status=1)
     apply(fabric, service("game", 7777, 7778))
+
+
+def test_a_reload_takes_no_list_of_sites_that_a_start_would_refuse(fabric: Fabric) -> None:
+    reload = ["config", "reload", fabric.file("west-forwarder")]
+    swapped = [SITES[0], *reversed(SITES[1:])]
+    fabric.edit("west-forwarder", listed(SITES), listed(swapped))
+    assert "in this order" in flowfabric(*reload, status=1)
+    fabric.edit("west-forwarder", listed(swapped), listed([*SITES, "north"]))
+    flowfabric(*reload)

@@ -196,6 +196,7 @@ Config thread_config(Config config, uint16_t thread, uint16_t threads);
 struct OperatorsWord {
   std::optional<PanelTerms> panels;
   std::set<std::string> drained_backends;
+  std::vector<std::string> founding_sites;  // Empty once the sites have changed.
 };
 // Throws InputError unless a node that runs with `running` can take `next` without a restart.
 void check_reload(const Config& running, const Config& next, const OperatorsWord& word = {});

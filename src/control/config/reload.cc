@@ -45,6 +45,9 @@ void check_reload(const Config& running, const Config& next, const OperatorsWord
   require(
       running.sites[running.node.site] == next.sites[next.node.site] && running.node.site == next.node.site,
       "sites", "the node's own site keeps its name and its place");
+  const auto [own, founding] = std::ranges::mismatch(next.sites, word.founding_sites);
+  require(own == next.sites.end() || founding == word.founding_sites.end(), "sites",
+          fmt::format("the fabric has, in this order: {}", fmt::join(word.founding_sites, ", ")));
   require(before.keys.hash_seed == after.keys.hash_seed, "key_file", "is another fabric's key");
   require(are_one_step_apart(before.keys.cluster, after.keys.cluster), "key_file",
           "skips a step of `flowfabric key rotate`");
