@@ -47,7 +47,8 @@ class HostHooks {
   bool has_dropped(const Flow& flow) const { return unreached_.has_dropped(flow); }
   bool take_no_socket(const Flow& flow) const { return unreached_.take_no_socket(flow); }
   void answer_for(NodeId host, const std::vector<ClusterKey>& keys) const {
-    programs_.map<uint32_t, KernelEcho::Passwords>("passwords_map").put(0, TunnelTokens(keys).echo_passwords(host));
+    programs_.map<uint32_t, KernelEcho::Passwords>("passwords_map")
+        .put(0, TunnelTokens(keys).echo_passwords(host));
     programs_.map<uint32_t, NodeId>("echoed_map").put(0, host);
   }
   void mute_until(uint64_t ns) const { programs_.map<uint32_t, uint64_t>("muted_map").put(0, ns); }

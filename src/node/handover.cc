@@ -1,10 +1,10 @@
 #include "node/handover.h"
 
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
+#include <sys/auxv.h>
 #include <sys/socket.h>
 #include <systemd/sd-daemon.h>
 
@@ -75,8 +75,12 @@ void check_fit(const Config& config, Welcome& welcome) {
   for (const auto& [key, value] : terms_of(config)) {
     if (welcome.terms[key] == value) continue;
     if (key == kServiceAddresses && (value.empty() || welcome.terms[key].empty())) continue;
-    throw InputError(fmt::format("{}: {}: differs from the running node's, so it takes a stop and a start",
-                                 config.path.string(), key));
+    static const std::set<std::string> kOfTheTable{"agent", "etcd.prefix", "key_file", "node.site", "sites"};
+    throw InputError(
+        fmt::format("{}: {}: differs from the running node's, so it takes {}", config.path.string(), key,
+                    config.role == Role::kAgent && kOfTheTable.contains(key)
+                        ? "a drain of the host, a stop, `agent --leave` with the old file, and a start"
+                        : "a stop and a start"));
   }
 }
 
@@ -307,9 +311,10 @@ void start_successor(ControlPlane& control) {
 
 std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options,
                                 const Descriptor* report) {
-  // That is how the kernel names a program whose file has been replaced.
-  const std::string own = std::filesystem::read_symlink("/proc/self/exe");
-  std::vector<std::string> words{std::string(absl::StripSuffix(own, " (deleted)")),
+  // The path by which this process was started. Its own file may have been moved aside, or a link changed.
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const auto* installed = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  std::vector<std::string> words{std::filesystem::absolute(installed),
                                  config.role == Role::kAgent ? "agent" : "forwarder", "--config",
                                  config.path};
   if (config.follows_pods) words.emplace_back("--kubernetes");

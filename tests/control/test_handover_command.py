@@ -98,3 +98,16 @@ def test_a_second_one_is_refused_and_a_crash_is_no_success(fabric: Fabric, insta
 def test_only_the_change_token_starts_one(fabric: Fabric) -> None:
     assert fabric.post(NODES[1], "/handover") == 401
     assert json.loads(fabric.get(NODES[1], "/handover"))["under_way"] == 0
+
+
+def test_it_starts_the_program_that_is_installed_though_the_old_one_was_moved_aside(
+    fabric: Fabric, installed: Path
+) -> None:
+    installed.rename(installed.with_name("older"))
+    install(installed, None)
+    assert Path(f"/proc/{json.loads(hand_over(fabric, NODES[0]))['process']}/exe").samefile(installed)
+
+
+def test_it_advises_no_restart_that_would_end_a_hosts_players(fabric: Fabric) -> None:
+    fabric.edit("west-agent", fabric.config("west-agent")["agent"]["state_dir"], "moved-state")
+    assert "a drain of the host" in hand_over(fabric, "west-agent", status=1)
