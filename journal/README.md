@@ -500,6 +500,7 @@ Entries from before 0.5.0 use these names:
 ### Overload and floods
 
 - [A limit on tasks ended the agent](bugs/limit-on-tasks.md) (0.6.1)
+- [Questions at the admin port took a forwarder's route away](bugs/questions-stall-the-loop.md) (0.6.1)
 - [Refusals long after a flood that ran through a failure](bugs/a-flood-through-a-failure.md) (0.4.0)
 - [An ACK flood while a home is down](bugs/ack-flood.md) (0.2.0)
 - [A refusal after a flood and a failure](bugs/last-chances-at-the-gate.md) (0.4.0)
@@ -575,6 +576,7 @@ Entries from before 0.5.0 use these names:
 
 ### Handovers and upgrades
 
+- [A handover started the old program, and advised a restart that reset players](bugs/handover-ran-the-old-program.md) (0.6.1)
 - [A package that was installed too early could reset a host's players](bugs/package-installed-too-early.md) (0.6.1)
 - [A handover that was called off left its backends in etcd](bugs/called-off-handovers.md) (0.4.0)
 - [A successor that failed did harm](bugs/failed-successors.md) (0.3.0)
@@ -744,6 +746,8 @@ Entries from before 0.5.0 use these names:
 
 ### Operating a fabric
 
+- [A reload confirmed a list of sites with which the node could not start](bugs/reload-took-wrong-sites.md) (0.6.1)
+- [A site that was being removed could be undrained](bugs/undrain-in-a-removal.md) (0.6.1)
 - [A limit on file sizes ended every forwarder](bugs/limit-on-file-sizes.md) (0.6.1)
 - [No node started on a CPU without AES-NI](bugs/cpu-without-aes.md) (0.6.1)
 - [Block commands did less than they confirmed](bugs/blocks-that-did-less.md) (0.6.1)
@@ -802,6 +806,8 @@ Entries from before 0.5.0 use these names:
 ### Security
 
 - [A studio's token ruled the game that replaced its own](bugs/token-of-a-replaced-game.md) (0.6.1)
+- [A stranger could renew a host's lease](bugs/strangers-echo.md) (0.6.1)
+- [The kernel's tunnels went round IPsec](bugs/tunnels-round-ipsec.md) (0.6.1)
 - [Another user could take an absent node's admin port](bugs/admin-port-strangers.md) (0.3.0)
 - [`certificates` never renewed the authority, and claims could fill etcd](bugs/authority-never-renewed.md) (0.3.0)
 - [A container could read the key from the handover socket](bugs/handover-strangers.md) (0.3.0)
