@@ -8,7 +8,10 @@
  *
  * The first site may also have a voucher: a forwarder that gives reprieves, though no report that the steward reads says so.
  * It has been removed, or misses its site's monitors. It may come and go, and tells the monitors that it is there. With
- * GAP, the steward does not hear it: see docs/known-issues/two-fabrics.toml. */
+ * GAP, the steward does not hear it: see docs/known-issues/two-fabrics.toml.
+ *
+ * With SPLIT, a partition may run through the sites. Any of them may then have a registered forwarder that the steward
+ * does not hear, and that gives reprieves beyond the partition. The host is beyond it too. */
 
 #define ONE_FEWER 1
 #define NO_STREAK 2
@@ -16,6 +19,10 @@
 #define SILENT_VOUCHER 4
 #define WAITS_ALONE 5
 #define IGNORES_VOUCHERS 6
+#define IGNORES_THE_UNHEARD 7
+#ifndef SPLIT
+#define SPLIT 0
+#endif
 #ifndef GAP
 #define GAP 0
 #endif
@@ -41,7 +48,7 @@ byte waited = WINDOW;     /* The steward's wait has gone on for so many ticks. *
 #define one_more(ticks) (ticks < HOLD -> ticks + 1 : HOLD)
 
 active proctype world() {
-  byte s, seen, granted;
+  byte s, seen, granted, unheard;
   bool hears;
 end:
   do
@@ -51,8 +58,14 @@ end:
          if
          :: state[s] == misses_host || state[s] == hears_host -> seen++; hears = hears || state[s] == hears_host
          :: true
+         fi;
+         if
+         :: SPLIT -> held[s] = one_more(held[s]); unheard++
+         :: SPLIT -> held[s] = 0
+         :: else
          fi
        }
+       hears = hears || (unheard >= MAJORITY && MUTANT != IGNORES_THE_UNHEARD);
        if
        :: voucher_held = one_more(voucher_held); hears = hears || (!GAP && MUTANT != IGNORES_VOUCHERS)
        :: voucher_held = 0
@@ -63,7 +76,7 @@ end:
        fi;
 
        for (s : 0 .. SITES - 1) {
-         held[s] = (has_grounds(s) -> one_more(held[s]) : 0);
+         if :: !SPLIT -> held[s] = (has_grounds(s) -> one_more(held[s]) : 0) :: else fi;
          if
          :: held[s] == HOLD || (s == 0 && voucher_held == HOLD) -> age[s] = 0
          :: age[s] = (age[s] < WINDOW && MUTANT != OLD_ANSWERS -> age[s] + 1 : age[s])
@@ -72,7 +85,7 @@ end:
          state[s] = dark
        }
        assert(granted < MAJORITY - (MUTANT == ONE_FEWER) || waited < WINDOW);
-       s = 0; seen = 0; granted = 0; hears = false
+       s = 0; seen = 0; granted = 0; unheard = 0; hears = false
      }
   od
 }

@@ -26,7 +26,20 @@ void RetirementWaits::follow_health() {
   time_dismissals();
 }
 
+// The forwarders that we do not hear may hear each other. If they are in a majority of the sites, they can
+// keep a host in touch, and so count as vouchers.
+bool RetirementWaits::may_be_split() const {
+  const std::vector<SiteMembers>& sites = node_.peers.membership()->sites;
+  const auto is_unheard = [&](const ForwarderRecord& one) {
+    return node_.peers.health(one.node.id) == Health::kDead;
+  };
+  return node_.settings.count_sites([&](SiteId site) {
+    return site < sites.size() && std::ranges::any_of(*sites[site].forwarders, is_unheard);
+  }) >= node_.settings.roll().majority();
+}
+
 void RetirementWaits::advance() {
+  if (may_be_split()) note_voucher(node_.clocks.awake());
   time_absences();
   time_dismissals();
   time_retirements();
@@ -169,16 +182,26 @@ void RetirementWaits::on_waits(const msg::Waits& answer) {
   }
 }
 
+// Dead forwarders may stay for good. So while they may be keeping a host running, it is retired with no
+// proof, as if by an operator.
+size_t RetirementWaits::retire_the_silent(Time now) {
+  const bool has_no_proof = may_be_split();
+  size_t writes = 0;
+  for (const auto& [host, absence] : absences_) {
+    const Time since = has_no_proof ? absence.since : std::max(absence.since, vouched_at_);
+    if (now - since < kRetireAfter || node_.peers.health(host) != Health::kDead) continue;
+    if (writes++ >= kWritesPerSecond) break;
+    const RetireHost with_proof{.host = host, .silent_since = absence.lease, .roll = timed_roll_};
+    ports_.change_membership(has_no_proof ? RetireHost{.host = host} : with_proof);
+  }
+  return writes;
+}
+
 // A leader that keeps restarting never sees a wait end, so the other sites stand in for it in turn.
 void RetirementWaits::retire_and_forget(bool leads_fabric) {
   const Time now = node_.clocks.awake() - kStandInForEachSite * (leads_fabric ? 0 : node_.self.site);
 
-  size_t writes = 0;
-  for (const auto& [host, absence] : absences_) {
-    if (now - std::max(absence.since, vouched_at_) >= kRetireAfter &&
-        node_.peers.health(host) == Health::kDead && writes++ < kWritesPerSecond)
-      ports_.change_membership(RetireHost{.host = host, .silent_since = absence.lease, .roll = timed_roll_});
-  }
+  size_t writes = retire_the_silent(now);
   for (const Retirement& retirement : node_.peers.membership()->retired) {
     if (!retirement.may_run_at) continue;
     const Time untouched_since = dismissals_.at(retirement.host).untouched_since;

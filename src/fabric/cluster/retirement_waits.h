@@ -44,12 +44,15 @@ class RetirementWaits {
     void serialize(Archive& archive) { archive(untouched_since, known_in); }
   };
 
+  bool may_be_split() const;
   void end_absences();
   void time_absences();
   void time_dismissals();
   bool has_successor(const Retirement& retirement) const;
   void time_retirements();
   void ask_for_waits();
+  // Returns how many writes that took.
+  size_t retire_the_silent(Time now);
 
   Node& node_;
   ForwarderPorts& ports_;

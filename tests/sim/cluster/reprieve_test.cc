@@ -206,7 +206,51 @@ TEST_P(APastQuorum, KeepsNoRetiredHostRunningThatAStewardReaches) {
   EXPECT_EQ(stage.stopped_hosts(), 1U);
 }
 
-// Each side is, to itself, a fabric in which the other side's machines have died.
+// The first host and forwarder 0 of the first two sites lose etcd and all the other forwarders. Each side is,
+// to itself, a fabric in which the other side's machines have died.
+struct TwoFabrics : Outage, testing::Test {  // NOLINT(misc-multiple-inheritance)
+  TwoFabrics() : Outage({2, 2, 1}) {
+    world.findings.collect();
+    fleet.hosts.front().stall_watch();
+    cut_from_forwarders(fleet.hosts.front(), 1);
+    for (ForwarderProcess* forwarder : apart) {
+      forwarder->lose_etcd();
+      cut_from_forwarders(*forwarder, 1);
+    }
+  }
+  bool counts_as_stopped() const {
+    return std::ranges::any_of(world.etcd.latest().retired,
+                               [&](const Retirement& one) { return one.host == ids[0] && !one.may_run_at; });
+  }
+  std::array<ForwarderProcess*, 2> apart{&fleet.forwarders[0], &fleet.forwarders[2]};
+};
+
+TEST_F(TwoFabrics, GiveAwayNoTuplesOfAHostThatRuns) {
+  run_for(2 * kRetireAfter + 30s);
+  ASSERT_EQ(stopped_hosts(), 0U);
+  EXPECT_EQ(world.etcd.latest().retired.size(), 1U);
+  EXPECT_FALSE(counts_as_stopped());
+}
+
+TEST_F(TwoFabrics, GiveAwayNoneOfAHostThatAnOperatorHasRetired) {
+  world.etcd.apply(RetireHost{ids[0]});
+  run_for(kRetireAfter + 30s);
+  ASSERT_EQ(stopped_hosts(), 0U);
+  EXPECT_FALSE(counts_as_stopped());
+}
+
+TEST_F(TwoFabrics, GiveThemAwayOnceADeadForwarderHasBeenRemoved) {
+  const NodeInfo node = apart[1]->node();
+  fleet.hosts.front().power_off();
+  for (ForwarderProcess* forwarder : apart) forwarder->power_off();
+  run_for(2 * kRetireAfter + 30s);
+  ASSERT_FALSE(counts_as_stopped());
+  world.etcd.remove_forwarder(node);
+  run_for(kRetireAfter + 10s);
+  EXPECT_TRUE(counts_as_stopped());
+}
+
+// The operator has said of forwarders that run that they have stopped.
 TEST(KnownIssueTwoFabrics, GiveAwayNoTuplesOfAHostThatRuns) {
   PastQuorum stage(Removed::kRunOn);
   for (const Process* forwarder : stage.removed) stage.cut_from_forwarders(*forwarder, 1);
