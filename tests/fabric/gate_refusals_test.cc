@@ -48,5 +48,33 @@ TEST(AGatesRefusal, ForWantOfRoomDoesToo) {
   EXPECT_EQ(fabric.count("refused_connections"), told);
 }
 
+// The clients send too often for any of their votes to grow old.
+TEST(AGatesRefusal, KeepsNoUdpClientAtThatHost) {
+  for (const Duration gap : {16ms, 250ms, 1500ms}) {
+    WiredFabric fabric;
+    const auto keep_trying = [&](Duration span) {
+      for (const Time end = fabric.now + span; fabric.now < end; fabric.run_for(gap)) {
+        for (uint16_t port = 1000; port < 1000 + kTries; ++port)
+          fabric.from_player(1 + port % 3, udp_packet(flow_from(port, Protocol::kUdp)));
+      }
+    };
+    // The forwarders do not know that the first host refuses everybody, until it is drained.
+    std::vector<Service> services = fabric.settings.services;
+    services.front().placement = Placement::kClaimed;
+    fabric.agent(4)->services().set(services, {});
+    keep_trying(3s);
+    ASSERT_LT(fabric.holds(5) + fabric.holds(6), kTries);
+
+    const auto drained = std::make_shared<Membership>(*fabric.membership());
+    auto hosts = std::make_shared<std::vector<HostRecord>>(*drained->sites[0].hosts);
+    for (BackendRecord& backend : hosts->front().backends) backend.weight = 0;
+    drained->sites[0].hosts = hosts;
+    build_steering(*drained, nullptr);
+    for (const uint32_t id : {1, 2, 3}) fabric.forwarder(id).on_membership(drained, fabric.now);
+    keep_trying(500ms);
+    EXPECT_EQ(fabric.holds(5) + fabric.holds(6), kTries) << gap / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace ff

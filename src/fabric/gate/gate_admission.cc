@@ -45,7 +45,7 @@ bool is_spent(const msg::Admit& admit, const Hold& hold, const Packet& packet, b
 
 }  // namespace
 
-GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
+GateAdmission::GateAdmission(const GateParts& parts, const HostView& view, GateListing& listing,
                              GateDelivery& delivery)
     : node_(parts.node),
       ports_(parts.ports),
@@ -160,6 +160,9 @@ bool GateAdmission::has_come_before(const msg::Admit& admit, const Hold& hold) {
 void GateAdmission::refuse(const msg::Admit& admit, const Key& key, msg::Refusal why) {
   node_.transport.send(admit.ingress, msg::Refused{admit.id, why});
   homes_.release_later(key);
+  // Each further datagram would follow the votes and renew them, so the common floor might never pass them.
+  if (const Ballot floor = key.flow.is_tcp() ? Ballot::kNone : listing_.yield(key); floor != Ballot::kNone)
+    homes_.release(key, floor);
 }
 
 // The tuple cannot change servers while it is held, so its new connections are refused until the hold has

@@ -11,8 +11,7 @@ namespace ff {
 
 class GateAdmission {
  public:
-  GateAdmission(const GateParts& parts, const HostView& view, const GateListing& listing,
-                GateDelivery& delivery);
+  GateAdmission(const GateParts& parts, const HostView& view, GateListing& listing, GateDelivery& delivery);
 
   void on_admit(const msg::Admit& admit, const Packet& packet);
 
@@ -44,7 +43,7 @@ class GateAdmission {
   HomeNotices& homes_;
   TcpRepair& tcp_;
   const HostView& view_;
-  const GateListing& listing_;
+  GateListing& listing_;
   GateDelivery& delivery_;
   Backends& backends_;
   GateLimits limits_{node_, table_, backends_};

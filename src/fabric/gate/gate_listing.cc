@@ -62,11 +62,15 @@ void GateListing::on_query(Peer& from, const msg::Query& query) {
   }
 }
 
-void GateListing::on_yield(Peer& from, const msg::Yield& yield) {
-  if (!kept_votes_.may_free(yield.flow)) return;
-  if (!table_.header().minimums_read || table_.find(node_.hasher.key(yield.flow)) != nullptr) return;
-  if (const Ballot raised = yields_.add(yield.flow); raised != Ballot::kNone)
-    node_.transport.send(from, msg::Yielded{yield.id, yield.flow, raised});
+Ballot GateListing::yield(const Key& key) {
+  const bool is_free =
+      kept_votes_.may_free(key.flow) && table_.header().minimums_read && table_.find(key) == nullptr;
+  return is_free ? yields_.add(key.flow) : Ballot::kNone;
+}
+
+void GateListing::on_yield(Peer& from, const msg::Yield& request) {
+  if (const Ballot raised = yield(node_.hasher.key(request.flow)); raised != Ballot::kNone)
+    node_.transport.send(from, msg::Yielded{request.id, request.flow, raised});
 }
 
 // Rule 9.

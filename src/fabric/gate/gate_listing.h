@@ -18,8 +18,10 @@ class GateListing {
       : node_(node), table_(table), lent_(lent), deposits_(deposits), kept_votes_(kept_votes) {}
 
   void on_query(Peer& from, const msg::Query& query);
-  void on_yield(Peer& from, const msg::Yield& yield);
+  void on_yield(Peer& from, const msg::Yield& request);
   void on_copy(Peer& from, const msg::Copy& copy);
+  // Rule 6: makes the tuple's rounds so far too old. Returns its new floor, or kNone if its votes must stay.
+  Ballot yield(const Key& key);
 
   // What the answers so far have promised.
   bool is_too_old(const msg::Admit& admit, const Key& key) const;

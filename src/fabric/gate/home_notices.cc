@@ -62,11 +62,11 @@ Time HomeNotices::announce_quiet() {
   return gone_quiet_.empty() ? Time::max() : quiet_notices_.opens_at() + 1ms;
 }
 
-void HomeNotices::release(const Key& key) {
+void HomeNotices::release(const Key& key, Ballot floor) {
   invariant(table_.find(key) == nullptr, "rule 6: a host releases only a tuple that it does not hold");
   if (!kept_votes_.may_free(key.flow)) return;
   if (Peer* home = view_.spreader(key.shard))
-    node_.transport.send(*home, msg::Release{key.flow, node_.self.id, ballot_floor(node_.clocks), true});
+    node_.transport.send(*home, msg::Release{key.flow, node_.self.id, floor, true});
 }
 
 // The refused packet's votes would lead the client's next try here too, and can be released once the floor

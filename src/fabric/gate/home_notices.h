@@ -36,7 +36,8 @@ class HomeNotices {
   void announce_half_open(const Hold& hold, bool is_so);
   void announce_quiet_soon(const Hold& hold) { gone_quiet_.emplace_back(&hold, hold.id); }
   // The tuple must have no hold.
-  void release(const Key& key);
+  void release(const Key& key) { release(key, ballot_floor(node_.clocks)); }
+  void release(const Key& key, Ballot floor);
   void release_later(const Key& key);
   void release_refused();
   // Sends the announcements that are due.

@@ -1,6 +1,6 @@
-// Rule 6. To end a tie, a host that does not hold a tuple raises that tuple's floor to the present, so that
-// its votes can go at once. The table keeps only the latest such time, which after a restart is every tuple's
-// floor.
+// Rule 6. To end a tie, or after a refusal, a host that does not hold a tuple raises that tuple's floor to
+// the present, so that its votes can go at once. The table keeps only the latest such time, which after a
+// restart is every tuple's floor.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
