@@ -190,20 +190,23 @@ TEST_F(NearestWithAffinity, AHomeThatHasMissedAChoiceIsToldAgain) {
   EXPECT_EQ(split_addresses(2 * kAddresses), 0);
 }
 
-// The second site has yet to read of the third host's new weight.
+// Only some sites have read of the third host's new weight.
 struct ChangingHosts : NearestWithAffinity {
   ChangingHosts() {
     fabric.settings.services.front().placement = Placement::kAnywhere;
     for (uint32_t id = 1; id <= WiredFabric::kNodes; ++id) fabric.hand_over(id);
-    const auto behind = std::make_shared<Membership>(*fabric.membership());
-    auto hosts = std::make_shared<std::vector<HostRecord>>(*behind->sites[2].hosts);
-    for (BackendRecord& backend : hosts->front().backends) backend.weight = 1;
-    behind->sites[2].hosts = hosts;
-    build_steering(*behind, nullptr);
-    fabric.forwarder(2).on_membership(behind, fabric.now);
     fabric.run_for(6s);
   }
 
+  void read_of_the_change(std::initializer_list<uint32_t> forwarders) {
+    const auto next = std::make_shared<Membership>(*fabric.membership());
+    auto hosts = std::make_shared<std::vector<HostRecord>>(*next->sites[2].hosts);
+    for (BackendRecord& backend : hosts->front().backends) backend.weight = 1;
+    next->sites[2].hosts = hosts;
+    next->revision = Revision{static_cast<uint32_t>(next->revision) + 1};
+    build_steering(*next, nullptr);
+    for (const uint32_t id : forwarders) fabric.forwarder(id).on_membership(next, fabric.now);
+  }
   size_t split_with_a_gap_of(Duration gap) {
     open_at(1, 1, Protocol::kTcp);
     fabric.run_for(gap);
@@ -213,13 +216,50 @@ struct ChangingHosts : NearestWithAffinity {
 };
 
 TEST_F(ChangingHosts, SplitNoAddressWhoseConnectionsAreATripApart) {
+  read_of_the_change({1, 3});
+  fabric.run_for(6s);
   EXPECT_EQ(split_with_a_gap_of(20ms), 0);
+}
+
+TEST_F(ChangingHosts, SplitNoAddressThoughTwoSitesChooseAtOnce) {
+  read_of_the_change({1, 3});
+  fabric.run_for(6s);
+  EXPECT_EQ(split_with_a_gap_of(0ms), 0);
+}
+
+TEST_F(ChangingHosts, SplitNoAddressThoughOneSiteAloneHasJustReadOfThem) {
+  read_of_the_change({2});
+  EXPECT_EQ(split_with_a_gap_of(0ms), 0);
+}
+
+TEST_F(ChangingHosts, DelayNobodyOnceAllSitesHaveReadOfThem) {
+  read_of_the_change({1, 2, 3});
+  fabric.run_for(1s);
+  fabric.frozen = {3};
+  open_at(1, 1, Protocol::kUdp);
+  fabric.run_for(50ms);
+  EXPECT_EQ(fabric.to_servers.size(), kAddresses);
 }
 
 using KnownIssueAffinity = ChangingHosts;
 
-TEST_F(KnownIssueAffinity, OutlastsAChangeOfHostsThoughTwoSitesChooseAtOnce) {
-  const size_t split = split_with_a_gap_of(0ms);
+// The first site hears its host again, and the second has yet to learn of that.
+TEST_F(KnownIssueAffinity, OutlastsAHostsReturnThoughTwoSitesChooseAtOnce) {
+  fabric.frozen = {4};
+  fabric.run_for(500ms);
+  fabric.frozen.clear();
+  std::map<uint32_t, std::set<uint32_t>> hosts;
+  for (uint32_t address = 1; address <= 200; ++address, fabric.run_for(1ms)) {
+    for (const uint16_t site : {1, 2}) {
+      Flow flow = flow_from(site, Protocol::kUdp);
+      flow.client.address = IpAddress::v4((10U << 24) + address);
+      fabric.from_player(site, udp_packet(flow));
+    }
+  }
+  fabric.run_for(500ms);
+  for (const WiredFabric::Sent& sent : fabric.to_servers)
+    hosts[parse_packet(sent.bytes, Direction::kToServer).flow.client.address.low32()].insert(sent.host);
+  const auto split = std::ranges::count_if(hosts, [](const auto& one) { return one.second.size() > 1; });
   expect_known_issue("two hosts", [&] { EXPECT_EQ(split, 0) << "addresses have two hosts"; });
 }
 

@@ -51,24 +51,43 @@ void FirstChoices::on_place(Peer& from, const msg::Place& place) {
   choice->askers.push_back(asker);
   choice->flow = flow;
   choice->since = node_.now();
-  ask_arbiter(*choice);
+  choice->unaware = ~SiteSet::only(node_.self.site);
+  follow_hosts();
+  ask_arbiters(*choice);
 }
 
-// Null if this home needs none.
-Peer* FirstChoices::arbiter(const Key& address) const {
-  if (node_.settings.services[service_of(address)].placement != Placement::kNearest) return nullptr;
-  const NodeId home = seats_.first_live_home(address.shard, address.shard);
-  return home != node_.self.id ? node_.peers.find(home) : nullptr;
+void FirstChoices::follow_hosts() {
+  const Membership* membership = node_.peers.membership();
+  if (membership == nullptr || std::exchange(followed_, membership->revision) == membership->revision) return;
+  for (size_t site = 0; site < membership->sites.size(); ++site) {
+    const auto& hosts = membership->sites[site].hosts;
+    if (std::exchange(hosts_[site], hosts) != hosts) hosts_changed_at_ = membership->revision;
+  }
+}
+
+bool FirstChoices::has_one_arbiter(const Key& address) const {
+  return node_.settings.services[service_of(address)].placement == Placement::kNearest;
+}
+
+// The other sites whose homes may have chosen otherwise, and have not answered.
+SiteSet FirstChoices::arbiters(const Choice& choice) const {
+  const ShardId shard = choice.key.shard;
+  const NodeId only = has_one_arbiter(choice.key) ? seats_.first_live_home(shard, shard) : NodeId::kNone;
+  return (choice.unaware & SiteSet::first(node_.settings.sites)).where([&](SiteId site) {
+    if (!seats_.alive(shard, site)) return false;
+    return has_one_arbiter(choice.key) ? seats_.holder(shard, site) == only
+                                       : node_.peers.site(site).view.known < hosts_changed_at_;
+  });
 }
 
 // A live arbiter that does not answer may have chosen another host, so the askers' clients must try again.
-void FirstChoices::ask_arbiter(Choice& choice) {
+void FirstChoices::ask_arbiters(Choice& choice) {
   if (node_.now() - choice.since >= kDeadline) return choices_.erase(choice);
-  Peer* home = arbiter(choice.key);
-  if (home == nullptr) return settle(choice);
-  transport_.send(*home, msg::Settle{choice.id, choice.flow, choice.host, /*is_final=*/false});
-  choices_.schedule(choice,
-                    node_.now() + std::min(patience_for(node_.peers.round_trip(*home)), kBetweenQuestions));
+  const SiteSet asked = arbiters(choice);
+  if (asked.empty()) return settle(choice);
+  seats_.send(choice.key.shard, msg::Settle{choice.id, choice.flow, choice.host, /*is_final=*/false}, ~asked);
+  const Duration patience = patience_for(node_.peers.site(asked.lowest()).round_trip);
+  choices_.schedule(choice, node_.now() + std::min(patience, kBetweenQuestions));
 }
 
 void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
@@ -86,7 +105,10 @@ void FirstChoices::on_settle(Peer& from, const msg::Settle& request) {
 void FirstChoices::on_settled(const Peer& from, const msg::Settled& settled) {
   Choice* choice = choices_.find(settled.id);
   if (choice == nullptr) return;
-  if (!choice->askers.empty()) take(*choice, settled.host);
+  choice->unaware.remove(from.info.site);
+  if (choice->askers.empty()) return;
+  if (settled.host == choice->host && !has_one_arbiter(choice->key) && !arbiters(*choice).empty()) return;
+  take(*choice, settled.host);
   choice->unaware.remove(from.info.site);
 }
 
@@ -120,8 +142,9 @@ void FirstChoices::answer(const Asker& asker, NodeId host) {
 }
 
 Time FirstChoices::tick() {
+  follow_hosts();
   return choices_.run(node_.now(), [this](Choice& choice) {
-    choice.askers.empty() ? tell_other_homes(choice) : ask_arbiter(choice);
+    choice.askers.empty() ? tell_other_homes(choice) : ask_arbiters(choice);
   });
 }
 
