@@ -83,6 +83,7 @@ class StartupForwarderTest : public testing::Test {
       if (datagram.to == node) receive(datagram.bytes);
     }
   }
+  Ballot fabrics_clock() const { return Clocks(fuzzing::kStart).ballot() + (fabric_.now - fuzzing::kStart); }
   void be_alone() {
     fabric_.frozen = {1, 2, 3};
     startup_->on_membership(fabric_.membership(), fabric_.now);
@@ -304,9 +305,29 @@ TEST_F(StartupForwarderTest, JoinsTheFragmentsThatOthersPassOn) {
   run_for(200ms);
   uint32_t sender = 2;
   for (const Owned& piece : pieces_of_a_long_datagram(1))
-    receive(seal(fabric_.settings.keys.cluster.front(), sender++, 1,
-                 msg::Fragment{Ballot{uint64_t{1} << 46}, piece}));
+    receive(seal(fabric_.settings.keys.cluster.front(), sender++, 1, msg::Fragment{fabrics_clock(), piece}));
   run_for(100ms);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(1));
+}
+
+// They are copies that the network has held up. The first come before it has heard the fabric's clock.
+TEST_F(StartupForwarderTest, JoinsNoPiecesThatItsPredecessorMayHaveJoined) {
+  uint64_t sequence = uint64_t{1} << 50;
+  const auto pass_on = [&](uint32_t id, Ballot received) {
+    Writer writer;
+    begin_datagram(writer, fuzzing::node_info(id).address);
+    for (const Owned& piece : pieces_of_a_long_datagram(id))
+      msg::write(writer, msg::Fragment{received, piece});
+    receive(Sealer(fabric_.settings.keys.cluster)
+                .seal(writer,
+                      {Channel::kTunnel, fuzzing::node_info(id).site, NodeId{1}, ++sequence, NodeId{id}}));
+    run_for(300ms);
+  };
+  const Ballot before_start = fabrics_clock() - 10ms;
+  pass_on(2, before_start);
+  pass_on(3, before_start);
+  EXPECT_THAT(fabric_.to_servers, SizeIs(0));
+  pass_on(3, fabrics_clock());
   EXPECT_THAT(fabric_.to_servers, SizeIs(1));
 }
 

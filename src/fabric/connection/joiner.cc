@@ -52,8 +52,16 @@ std::optional<Bytes> Joiner::take(const Packet& piece, Time received) {
   return add(stays ? begun_ : leaving_, piece, node_.clocks.ballot() - (node_.now() - received));
 }
 
+// An earlier process under this id may have joined a piece from before our start, and a startup forwarder
+// neither has nor leaves replay windows. Until our clock has caught up, no piece's age can be told.
+bool Joiner::may_be_a_copy(const msg::Fragment& fragment) const {
+  if (!started_at_ || node_.now() - *started_at_ >= kDeadline) return false;
+  const Ballot now = node_.clocks.ballot();
+  return fragment.received + (node_.now() - *started_at_) < now || fragment.received > now + kBeat;
+}
+
 std::optional<Bytes> Joiner::join(const msg::Fragment& fragment) {
-  if (fragment.received + kDeadline <= node_.clocks.ballot()) {
+  if (fragment.received + kDeadline <= node_.clocks.ballot() || may_be_a_copy(fragment)) {
     node_.counters.add(Counter::kDropTooOld);
     return std::nullopt;
   }
@@ -105,6 +113,7 @@ Time Joiner::tick() {
 
 // A successor joins the unfinished packets' pieces anew.
 void Joiner::serialize(Archive& archive) {
+  if (archive.loading()) started_at_.reset();
   for (Reassembly* place : {&begun_, &leaving_, &as_local_home_, &as_last_home_}) {
     std::vector<Reassembly::Piece> pieces;
     place->each([&](const Reassembly::Piece& piece) { pieces.push_back(piece); });

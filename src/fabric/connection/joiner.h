@@ -38,6 +38,7 @@ class Joiner {
     std::optional<uint32_t> lacks_first;  // The id of the last packet whose first piece was not ahead.
   };
 
+  bool may_be_a_copy(const msg::Fragment& fragment) const;
   std::optional<Bytes> add(Reassembly& place, const Packet& piece, Ballot received);
   void pass_to_local_home(const Reassembly::Piece& piece);
   void pass_to_last_home(const Reassembly::Piece& piece);
@@ -47,6 +48,7 @@ class Joiner {
 
   Node& node_;
   MeetingPlace joiner_of_;
+  std::optional<Time> started_at_ = node_.now();  // A successor has the replay windows, and needs none.
   // Of the router's pieces: those whose rest may be right behind them, and the others, until the next tick.
   Reassembly begun_{kPlaceBytes, kDeadline, Reassembly::AgeFrom::kLatestPiece};
   Reassembly leaving_{kPlaceBytes, kDeadline};
