@@ -8,6 +8,9 @@ void HomeLimits::on_membership(const Membership& membership) {
   for (const SiteMembers& site : membership.sites) {
     if (!site.seating->forwarders.empty()) fewest = std::min(fewest, site.seating->forwarders.size());
   }
+  has_larger_majority_ = node_.settings.count_sites([&](SiteId site) {
+    return site < membership.sites.size() && membership.sites[site].seating->forwarders.size() > own;
+  }) >= node_.settings.roll().majority();
   usable_ = static_cast<double>(fewest) / static_cast<double>(own);
 }
 

@@ -18,6 +18,8 @@ class HomeLimits {
     const TableUse use = use_by(flow.protocol);
     return (use.is_crowded() || node_.rules.shares_tables()) && has_too_much(flow, use);
   }
+  // A round needs room in only a majority of the sites, and those with more homes fill later than this one.
+  bool is_full_everywhere(Protocol protocol) const { return !has_larger_majority_ && votes_.full(protocol); }
   TableStatus status();
 
  private:
@@ -31,6 +33,7 @@ class HomeLimits {
   const Knowledge& node_;
   const Votes& votes_;
   double usable_ = 1;  // How full this table is when those of the site with the fewest homes are full.
+  bool has_larger_majority_ = false;
   TableSample tcp_{node_.services, node_.rules};
   TableSample udp_{node_.services, node_.rules};
   uint32_t next_shard_ = 0;

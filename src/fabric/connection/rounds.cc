@@ -89,7 +89,7 @@ void Rounds::start(NodeId ingress, const msg::Open& open, NodeId known) {
   };
   if (rounds_.size() >= kMaxRounds) return refuse_now(msg::Refusal::kBusy);
   const NodeId voted = voted_host(key);
-  if (voted == NodeId::kNone && home_.votes().full(key.flow.protocol))
+  if (voted == NodeId::kNone && home_.limits().is_full_everywhere(key.flow.protocol))
     return refuse_now(msg::Refusal::kTableFull);
   if (node_.rules.blocks(key.flow)) return refuse_now(msg::Refusal::kBlocked);
   if (voted == NodeId::kNone && home_.limits().refuses(key.flow)) return refuse_now(msg::Refusal::kLimited);

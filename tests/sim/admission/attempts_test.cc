@@ -480,6 +480,20 @@ TEST(Attempts, AFullHomeAndADeadSiteRefuseAFlowAtOnce) {
   EXPECT_EQ(stage.unanswered(), 0);
 }
 
+TEST(AFullSite, OpensItsPlayersConnectionsByTheOthersVotes) {
+  Plan plan = AttemptStage::plan(3, 1s, 20ms);
+  plan.settings.max_flows = 64;
+  plan.sites[1].forwarders = plan.sites[2].forwarders = 4;
+  for (SitePlan& site : plan.sites) site.hosts = 2;
+  AttemptStage stage(std::move(plan));
+  stage.send_everyone_to(0);
+  for (int wave = 0; wave < 12; ++wave) {
+    stage.players.connect_newcomers(8);
+    stage.run_for(1500ms);
+  }
+  EXPECT_EQ(stage.open(), 96);
+}
+
 TEST(Attempts, AnIsolatedSiteSparesAClientThatTheRouterTakesAway) {
   for (Duration begun_after = 400ms; begun_after <= 1200ms; begun_after += 100ms) {
     AttemptStage stage(3, 100ms);
