@@ -170,6 +170,33 @@ TEST(Limits, ANoisyAddressThatSendsOneDatagramAFlowDelaysNobodyAtTheIngress) {
   EXPECT_EQ(arcade.open(100, many_clients(kUdp)).size(), 100);
 }
 
+// Its flows pass for repeaters, and it is in a familiar network.
+TEST_P(EachKindOfFlow, ANoisyAddressThatRepeatsItselfLeavesPlacesAtTheIngress) {
+  Arcade arcade({}, 24'000, 50'000);
+  arcade.ingress = 1;
+  ASSERT_EQ(arcade.open(1, noisy()).size(), 1);
+  arcade.clients_reply = false;
+  const auto make_noise = [&](int batches) {
+    for (int batch = 0; batch < batches; ++batch) {
+      const uint16_t first = arcade.next_port;
+      for (int tries = 0; tries < 2; ++tries) {
+        arcade.next_port = first;
+        arcade.open(400, noisy());
+      }
+    }
+  };
+  make_noise(20);
+  for (int round = 0; round < 3; ++round) {
+    make_noise(1);
+    std::vector<Flow> players;
+    while (players.size() < 100) players.push_back(many_clients(protocol())(arcade.next_port++));
+    for (int tries = 0; tries < 2; ++tries, arcade.run_for(1s)) {
+      for (const Flow& flow : players) arcade.send(flow, tcp::kSyn);
+    }
+    for (const Flow& flow : players) ASSERT_TRUE(arcade.answered.contains(flow)) << round;
+  }
+}
+
 TEST(Limits, ACarriersNatGoesOnInACrowdedTable) {
   Arcade arcade({}, 100'000, 6000);
   arcade.open(14'400, many_clients(kTcp));
@@ -212,6 +239,19 @@ TEST_P(EachKindOfFlow, AnAddressOpensSoManyFlowsASecondAtEachHost) {
   Arcade arcade({.new_flows_per_second = 20});
   EXPECT_THAT(arcade.open(4000, noisy()).size(), between(3 * 58, 3 * 61));
   EXPECT_EQ(arcade.open(500, many_clients(protocol())).size(), 500);
+}
+
+// An agent that wakes drops what has waited for it, and the ingress has sent each packet several times.
+TEST(Limits, TheFabricsOwnRepeatsUseUpNobodysRate) {
+  Arcade arcade({.new_flows_per_second = 1});
+  arcade.fabric.paused = {4, 5, 6};
+  arcade.clients_reply = false;
+  arcade.open(100, many_clients(kUdp));
+  arcade.run_for(250ms);
+  arcade.fabric.paused.clear();
+  arcade.run_for(2s);
+  EXPECT_EQ(arcade.fabric.count(Counter::kRefusedLimited), 0);
+  EXPECT_EQ(arcade.answered.size(), 100);
 }
 
 TEST(Limits, AServiceKeepsToItsShareOfTheHostsTables) {

@@ -69,6 +69,7 @@ bool AdmissionControl::is_flood(const Flow& flow, const Answer& answer) {
 }
 
 bool AdmissionControl::has_room(const Flow& flow, const Answer& answer) {
+  if (shares_.is_noisy(flow)) return false;  // In a line it would hold up those behind it.
   WaitingLine& line = line_for(flow, answer);
   if (!flow.is_tcp()) return line.has_room(pace_, node_.now());
   const bool familiar = kind_of(flow) == kFamiliarTcp;
@@ -108,11 +109,11 @@ Share AdmissionControl::take_turn(const Flow& flow, const Answer& answer) {
   const bool goes_first = !has_time(answer);
   if (goes_first && !may_pass_flood(flow, answer)) return Share::kNone;
   const Kind kind = kind_of(flow);
-  const Share share = shares_.take(flow.protocol, {.repeated = answer.repeated,
-                                                   .last_chance = !answers_.may_defer(answer),
-                                                   .familiar = kind == kFamiliarTcp || kind == kFamiliarUdp,
-                                                   .quiet = kind == kQuietUdp,
-                                                   .proven = answer.proven});
+  const Share share = shares_.take(flow, {.repeated = answer.repeated,
+                                          .last_chance = !answers_.may_defer(answer),
+                                          .familiar = kind == kFamiliarTcp || kind == kFamiliarUdp,
+                                          .quiet = kind == kQuietUdp,
+                                          .proven = answer.proven});
   if (share == Share::kNone) {
     guard_.note_shortage();
     return share;
@@ -178,12 +179,12 @@ bool AdmissionControl::defer(const Key& key, const Answer& answer) {
 void AdmissionControl::on_ended(const Flow& flow, Share unused) {
   invariant(running_ > 0, "only an opening that has had its turn ends here");
   --running_;
-  shares_.give_back(flow.protocol, unused, false);
+  shares_.give_back(flow, unused, false);
 }
 
 void AdmissionControl::on_confirmed(const Flow& flow, Share share) {
   guard_.on_confirmed(flow);
-  shares_.give_back(flow.protocol, share, true);
+  shares_.give_back(flow, share, true);
 }
 
 bool AdmissionControl::take_proof(const Key& key, const Packet& reset) {

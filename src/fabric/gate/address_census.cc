@@ -5,8 +5,7 @@
 namespace ff {
 
 uint64_t AddressCensus::name_of(const Flow& flow, ServiceId service) const {
-  const RangePoint address = RangePoint::of(subscriber_of(flow.client.address).address);
-  return remix(remix(remix(node_.hasher.seed() + service) ^ address.high) ^ address.low);
+  return hash_of_subscriber(flow.client.address, node_.hasher.seed() + service);
 }
 
 uint32_t AddressCensus::count(uint64_t name) {

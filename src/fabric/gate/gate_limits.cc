@@ -71,9 +71,15 @@ bool GateLimits::meets_a_limit(const Packet& first, const Hold* hold) {
     if (census_.count(name) >= limits.flows_per_address) return true;
     to_count_ = name;
   }
-  return limits.new_flows_per_second != 0 &&
-         !openings_[name].take(name, RateBuckets::gap_ns_for(limits.new_flows_per_second),
-                               SlotTime::ns_of(node_.now()));
+  if (limits.new_flows_per_second == 0) return false;
+  // The packet may yet be dropped, and its ingress send it again. So only its admission uses the token up.
+  to_charge_ = {name, RateBuckets::gap_ns_for(limits.new_flows_per_second)};
+  RateBuckets trial = openings_[name];
+  return !charge(trial);
+}
+
+bool GateLimits::charge(RateBuckets& row) const {
+  return row.take(to_charge_->name, to_charge_->gap_ns, SlotTime::ns_of(node_.now()));
 }
 
 TableStatus GateLimits::status() {

@@ -26,12 +26,14 @@ class GateLimits {
   // `hold` is the tuple's, or null.
   bool refuses(const Packet& first, const Hold* hold) {
     to_count_.reset();
+    to_charge_.reset();
     return (hold == nullptr && use_by(first.flow.protocol).is_crowded() && crowds_others_out(first.flow)) ||
            (node_.rules.limits_flows() && meets_a_limit(first, hold));
   }
   // The packet that was last asked about has been admitted.
   void on_admitted(const Hold& hold) {
     if (to_count_) census_.add(hold, *to_count_);
+    if (to_charge_) charge(openings_[to_charge_->name]);
   }
   // The unconfirmed holds of a few noisy addresses, which are no reason to make this client wait.
   size_t unconfirmed_of_noisy(const Flow& flow);
@@ -41,6 +43,13 @@ class GateLimits {
   std::vector<SampledFlow> some_holds();
 
  private:
+  struct Charge {
+    uint64_t name;
+    uint32_t gap_ns;
+  };
+
+  // Takes the token of `to_charge_`. False if there is none.
+  bool charge(RateBuckets& row) const;
   bool crowds_others_out(const Flow& flow);
   bool meets_a_limit(const Packet& first, const Hold* hold);
   bool has_its_share(ServiceId service) const;
@@ -52,6 +61,7 @@ class GateLimits {
   HoldTable& table_;
   const Backends& backends_;
   std::optional<uint64_t> to_count_;
+  std::optional<Charge> to_charge_;
   AddressCensus census_{node_, table_};
   ZeroedArray<RateBuckets, RateBuckets::kRows> openings_;
   uint64_t draws_ = 0;

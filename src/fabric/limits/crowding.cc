@@ -5,7 +5,6 @@ namespace {
 
 // An address with a thousandth of a table is drawn so often in one sample of 10^13.
 constexpr size_t kFewestHits = 16;
-constexpr size_t kFewestFlows = 256;  // A household's, however small the table is.
 
 }  // namespace
 
@@ -19,7 +18,7 @@ void TableSample::add(const Flow& flow) {
 
 size_t TableSample::if_outstanding(size_t hits, size_t used) const {
   const size_t flows = scaled(hits, used);
-  return hits >= kFewestHits && flows >= kFewestFlows ? flows : 0;
+  return hits >= kFewestHits && flows >= kFewestNoisyFlows ? flows : 0;
 }
 
 size_t TableSample::of_address(const IpAddress& address, size_t used) const {

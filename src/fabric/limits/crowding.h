@@ -10,8 +10,16 @@
 
 #include "fabric/base/status.h"
 #include "fabric/limits/rules.h"
+#include "hashing/mix.h"
 
 namespace ff {
+
+constexpr size_t kFewestNoisyFlows = 256;  // A household's, however small the table is.
+
+inline uint64_t hash_of_subscriber(const IpAddress& address, uint64_t seed) {
+  const RangePoint point = RangePoint::of(subscriber_of(address).address);
+  return remix(remix(remix(seed) ^ point.high) ^ point.low);
+}
 
 struct TableUse {
   size_t used = 0;

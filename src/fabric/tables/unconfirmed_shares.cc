@@ -1,6 +1,7 @@
 #include "fabric/tables/unconfirmed_shares.h"
 
 #include "fabric/base/shares.h"
+#include "fabric/limits/crowding.h"
 
 namespace ff {
 namespace {
@@ -14,6 +15,8 @@ constexpr double kSynsForConfirmed = 1.25;
 // A rush of real clients goes unconfirmed too, until their first handshakes have ended.
 constexpr Duration kFirstHandshakes = 600ms;
 constexpr double kBeyondARush = 500;  // Of the recent SYNs: 2,000 a second.
+constexpr double kNoisyPart =
+    1.0 / 64;  // Of the places in use. Eight times what a forged flood gives a counter.
 
 }  // namespace
 
@@ -26,7 +29,30 @@ void UnconfirmedShares::Places::refill(const Room& room, double share, double pa
   credit = std::min(credit + kCreditPerSecond * kBeat / 1s, kMostCredit);
 }
 
-Share UnconfirmedShares::take(Protocol protocol, Client client) {
+double UnconfirmedShares::used_in_all(Protocol protocol) const {
+  double used = 0;
+  for (const Places& share : places_[index_of(protocol)]) used += share.used;
+  return used;
+}
+
+uint64_t UnconfirmedShares::name_of(const Flow& flow) const {
+  return hash_of_subscriber(flow.client.address, node_.hasher.seed());
+}
+
+// The shares together are about twice the common one, so such an address leaves half.
+bool UnconfirmedShares::is_noisy(const Flow& flow) {
+  const double used = used_in_all(flow.protocol);
+  const auto lacks_credit = [&](Share share) {
+    return places(flow.protocol, share).credit < kMostCredit / 2;
+  };
+  const bool are_short = used >= places(flow.protocol, Share::kCommon).limit ||
+                         (flow.is_tcp() && (lacks_credit(Share::kRepeaters) || lacks_credit(Share::kProven)));
+  return are_short && by_address_[index_of(flow.protocol)].of(name_of(flow)) >=
+                          std::max<double>(used * kNoisyPart, kFewestNoisyFlows);
+}
+
+Share UnconfirmedShares::take(const Flow& flow, Client client) {
+  const Protocol protocol = flow.protocol;
   const auto [repeated, last_chance, familiar, quiet, proven] = client;
   const double overdraft = familiar ? kOverdraft : quiet ? kOverdraft / 2 : 0;
   TokenBucket& last_chances = familiar ? last_chances_ : strangers_last_chances_;
@@ -46,14 +72,17 @@ Share UnconfirmedShares::take(Protocol protocol, Client client) {
       continue;
     }
     ++from.used;
+    by_address_[index_of(protocol)].add(name_of(flow), 1);
     if (protocol == Protocol::kTcp) ++syns_taken_;
     return share;
   }
   return Share::kNone;
 }
 
-void UnconfirmedShares::give_back(Protocol protocol, Share share, bool confirmed) {
+void UnconfirmedShares::give_back(const Flow& flow, Share share, bool confirmed) {
   if (share == Share::kNone) return;
+  const Protocol protocol = flow.protocol;
+  by_address_[index_of(protocol)].add(name_of(flow), -1);
   Places& to = places(protocol, share);
   to.used = std::max(to.used - 1, 0.0);
   if (protocol == Protocol::kTcp) confirmed ? ++syns_confirmed_ : --syns_taken_;
@@ -123,9 +152,11 @@ void UnconfirmedShares::tick(const Seats& seats, const Votes& votes) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     const Room room = room_for_this_ingress(votes, protocol);
     const std::chrono::duration<double> lifetime = protocol == Protocol::kTcp ? kSpan + kMargin : kUdpIdle;
+    const double used = used_in_all(protocol);
     places(protocol, Share::kCommon).refill(room, kCommonShare, kBeat / lifetime);
     places(protocol, Share::kRepeaters).refill(room, kRepeatersShare, kBeat / lifetime);
     places(protocol, Share::kProven).refill(room, kProvenShare, kBeat / lifetime);
+    if (used > 0) by_address_[index_of(protocol)].keep(static_cast<float>(used_in_all(protocol) / used));
   }
 }
 

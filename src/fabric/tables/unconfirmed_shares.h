@@ -5,9 +5,11 @@
 // TCP has a third for proven addresses.
 // A client from a familiar network may overdraw the limits a little, so strangers cannot use up its part.
 // A UDP client from a network that sends no flood may overdraw half as much.
+// An address that has many of the places gets no more once they are short.
 #pragma once
 
 #include "fabric/cluster/seats.h"
+#include "fabric/tables/places_by_address.h"
 #include "fabric/tables/votes.h"
 #include "table/pacing.h"
 
@@ -28,8 +30,10 @@ class UnconfirmedShares {
   };
 
   // kNone if there is no place.
-  Share take(Protocol protocol, Client client);
-  void give_back(Protocol protocol, Share share, bool confirmed);
+  Share take(const Flow& flow, Client client);
+  void give_back(const Flow& flow, Share share, bool confirmed);
+  // The client's address has much of what is used, and what is left is for the others.
+  bool is_noisy(const Flow& flow);
   // The places are running out, or most of the SYNs that get one go unconfirmed.
   bool syns_look_forged();
   // TCP's repeaters have used most of their places or of their credit, or soon will.
@@ -69,14 +73,18 @@ class UnconfirmedShares {
     void refill(const Room& room, double share, double part_of_lifetime);
   };
 
+  static size_t index_of(Protocol protocol) { return protocol == Protocol::kTcp ? 0 : 1; }
   Places& places(Protocol protocol, Share share) {
-    return places_[protocol == Protocol::kTcp ? 0 : 1][static_cast<size_t>(share) - 1];
+    return places_[index_of(protocol)][static_cast<size_t>(share) - 1];
   }
+  double used_in_all(Protocol protocol) const;
+  uint64_t name_of(const Flow& flow) const;
   double usually_confirmed() const { return std::max(syns_confirmed_, most_confirmed_); }
   Room room_for_this_ingress(const Votes& votes, Protocol protocol) const;
 
   const Knowledge& node_;
   std::array<std::array<Places, 3>, 2> places_;
+  std::array<PlacesByAddress, 2> by_address_;
   TokenBucket last_chances_{20'000, 20'000};  // Beyond the credit, like the next.
   TokenBucket strangers_last_chances_{2'000, 4'000};
   double syns_taken_ = 0;  // Lately, like the next four.
