@@ -8,6 +8,8 @@
 
 **Fix.** It does so only if no majority of the sites has more homes than its own. Otherwise it runs the round, and its own home denies it like any other that is full.
 
-**Not done.** One address may still take the room that was meant for a forwarder's loss. The fabric then opens connections, but the loss of another site would stop that. To judge crowding by one forwarder fewer would refuse a load test or a carrier's NAT with the tables under half full.
+**Not done.** A forwarder does not know the others' `max_flows`, so one whose own is lower still refuses when it is full.
+
+One address may still take the room that was meant for a forwarder's loss. The fabric then opens connections, but the loss of another site would stop that. To judge crowding by one forwarder fewer would refuse a load test or a carrier's NAT with the tables under half full.
 
 **Test.** `AFullSite.OpensItsPlayersConnectionsByTheOthersVotes`.

@@ -580,9 +580,13 @@ TEST(Attempts, NorDoesItIfTheSitesExpectDifferentHosts) {
   }
 }
 
-// Site 0 has one forwarder where the others have two, so only its table is full. It is far from them.
+// Site 0's forwarder has half the others' `max_flows`, so only its table is full. It cannot know that, and
+// refuses its players. It is far from the others.
 struct FullSiteStage : AttemptStage {
   FullSiteStage() : AttemptStage(full_plan()) {
+    world.plan.settings.max_flows /= 2;
+    restart(forwarder(0, 0));
+    run_for(5s);
     send_everyone_to(1);
     // A few at a time, which reply to their servers, since unconfirmed flows get only a share of the table.
     for (size_t count = 0; count < world.plan.settings.max_flows + 8; count += 8) {
@@ -597,11 +601,9 @@ struct FullSiteStage : AttemptStage {
 
   static Plan full_plan() {
     Plan full = plan(5, 6s, 5ms);
-    for (size_t site = 1; site < full.sites.size(); ++site) {
-      full.sites[site].forwarders = 2;
+    for (size_t site = 1; site < full.sites.size(); ++site)
       full.sites[site].delay_to[0] = full.sites[0].delay_to[site] = 50ms;
-    }
-    full.settings.max_flows = 200;
+    full.settings.max_flows = 400;
     full.traffic.punctual = true;
     return full;
   }
