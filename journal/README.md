@@ -383,6 +383,7 @@ Entries from before 0.5.0 use these names:
 
 ### Choosing a server
 
+- [Two sites that differed on the hosts gave an address two](bugs/affinity-at-two-sites.md) (0.6.1)
 - [An added backend got players before its check had passed](bugs/added-backends.md) (0.4.0)
 - [A move of seats lost address affinity](bugs/affinity-and-new-seats.md) (0.4.0)
 - [A restart gave a failing backend new connections](bugs/spells-at-a-restart.md) (0.4.0)
@@ -431,6 +432,8 @@ Entries from before 0.5.0 use these names:
 
 ### UDP flows
 
+- [A refused UDP client that kept trying was shut out for good](bugs/refused-client-stayed-refused.md) (0.6.1)
+- [A copy of a fragmented datagram could be joined again after a restart](bugs/pieces-joined-twice.md) (0.6.1)
 - [A second restart forgot the time that an agent had been away](bugs/forgotten-absence.md) (0.6.1)
 - [Two brief restarts of a server ended its UDP flow](bugs/brief-closures.md) (0.4.0)
 - [The news of quiet flows came in bursts](bugs/bursts-of-quiet-flows.md) (0.4.0)
@@ -464,6 +467,7 @@ Entries from before 0.5.0 use these names:
 ### Splits and overlapping faults
 
 - [In a split, one datagram on the wrong side ended a live UDP flow](bugs/one-datagram-across-a-split.md) (0.6.1)
+- [A partition through the sites made two fabrics](bugs/two-fabrics.md) (0.6.1)
 - [Ninety seconds with no quorum](bugs/fence-without-a-quorum.md) (0.4.0)
 - [The agent's probe took the answer that the ingress needed](bugs/half-open-probes-in-a-split.md) (0.3.0)
 - [A late answer is no sign of a recent absence](bugs/late-answers-in-a-split.md) (0.4.0)
@@ -499,6 +503,9 @@ Entries from before 0.5.0 use these names:
 
 ### Overload and floods
 
+- [One address shut out all new players of its forwarder](bugs/noisy-address-took-the-places.md) (0.6.1)
+- [The fabric's own repeats used up a player's rate](bugs/repeats-spent-the-rate.md) (0.6.1)
+- [A site with full tables refused its players, though a majority had room](bugs/full-site-refused-its-players.md) (0.6.1)
 - [A limit on tasks ended the agent](bugs/limit-on-tasks.md) (0.6.1)
 - [Questions at the admin port took a forwarder's route away](bugs/questions-stall-the-loop.md) (0.6.1)
 - [Refusals long after a flood that ran through a failure](bugs/a-flood-through-a-failure.md) (0.4.0)
