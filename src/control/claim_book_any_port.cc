@@ -1,4 +1,5 @@
 // The claims of any port, which the book gives out from the host's leases.
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include "control/claim_book.h"
@@ -10,21 +11,51 @@ namespace {
 // A host whose stock has run out gets more within this, if etcd has any.
 constexpr Duration kLeaseTakes = 750ms;
 
+// Hundreds of requests may wait beside tens of thousands of claims, and are looked at every few milliseconds. One
+// pass over the claims shows which few of them are worth a search.
+class Acquaintances {
+ public:
+  Acquaintances(const auto& all_waiting, const HeldClaims& claims) {
+    if (all_waiting.empty()) return;
+    for (const auto& waiting : all_waiting) {
+      owners_[waiting.request.claimant.owner] = false;
+      for (const Endpoint& target : waiting.request.targets) targets_[target] = false;
+    }
+    for (const auto& [port, held] : claims) {
+      if (held.is_leased) note(owners_, held.claimant.owner);
+      for (const Endpoint& target : held.targets) note(targets_, target);
+    }
+  }
+
+  bool may_have_a_port(const ClaimRequest& request) const { return owners_.at(request.claimant.owner); }
+  bool may_have_rivals(const ClaimRequest& request) const {
+    return std::ranges::any_of(request.targets, [&](const Endpoint& target) { return targets_.at(target); });
+  }
+
+ private:
+  static void note(auto& asked, const auto& name) {
+    if (const auto found = asked.find(name); found != asked.end()) found->second = true;
+  }
+
+  absl::flat_hash_map<std::string, bool> owners_;
+  absl::flat_hash_map<Endpoint, bool> targets_;
+};
+
 }  // namespace
 
 // A release also ends its owner's lapsed claims, whose flows have gone on. It is not done before the
 // port rests.
 bool ClaimBook::find_leased_port(ClaimRequest& request) const {
   request.ports.clear();
+  std::optional<ServicePort> lapsed;
   for (const auto& [port, held] : claims_) {
-    if (held.is_leased && held.confirmed && request.is_for(held.claimant.backend) &&
-        held.claimant.owner == request.claimant.owner &&
-        (held.is_live() || (request.release && (held.has_lapsed() || !held.rests_since))))
-      request.ports.push_back(port);
+    if (!held.is_leased || !held.confirmed || held.claimant.owner != request.claimant.owner ||
+        !request.is_for(held.claimant.backend))
+      continue;
+    if (held.is_live() || (request.release && (held.has_lapsed() || !held.rests_since))) request.ports.push_back(port);
+    if (revives_lease(request, port)) lapsed = port;
   }
-  for (auto claim = claims_.begin(); claim != claims_.end() && request.ports.empty(); ++claim) {
-    if (revives_lease(request, claim->first)) request.ports = {claim->first};
-  }
+  if (request.ports.empty() && lapsed) request.ports = {*lapsed};
   return !request.ports.empty();
 }
 
@@ -59,15 +90,17 @@ void ClaimBook::give_out_ports() {
     has_failed = true;
     std::erase_if(claims_, [](const auto& one) { return one.second.is_leased && !one.second.confirmed; });
   }
+  const Acquaintances known(portless_, claims_);
   std::erase_if(portless_, [&](const Waiting& waiting) {
     const Clock::duration waited = Clock::now() - waiting.since;
-    if (ClaimRequest request = waiting.request; find_leased_port(request)) {
+    const bool may_be_refused = waited > kTargetsEndShowsWithin && known.may_have_rivals(waiting.request);
+    if (ClaimRequest request = waiting.request; known.may_have_a_port(request) && find_leased_port(request)) {
       queue_.push_back({std::move(request), waiting.reply});
     } else if (request.release) {
       waiting.reply(success({{"claimed", false}}));
     } else if (is_drained(request.claimant)) {
       waiting.reply(failure(Draining()));
-    } else if (const std::string refusal = waited > kTargetsEndShowsWithin ? rivals_of(request).refusal : "";
+    } else if (const std::string refusal = may_be_refused ? rivals_of(request).refusal : "";
                !refusal.empty()) {
       waiting.reply(failure(Refused(refusal)));
     } else if (has_failed || waited > kWaitForQuorum) {
@@ -87,18 +120,19 @@ std::vector<ServicePort> ClaimBook::assign_spare_ports() {
   std::map<ServiceId, std::vector<const ClaimRequest*>> asking;
   std::set<std::pair<uint16_t, std::string>> owners;
   std::map<ServiceId, size_t> overdue;
+  const Acquaintances known(portless_, claims_);
   for (Waiting& waiting : portless_) {
     ClaimRequest& request = waiting.request;
-    if (!request.release && !find_leased_port(request) && !is_drained(request.claimant) &&
-        rivals_of(request).refusal.empty() &&
-        owners.emplace(request.claimant.backend, request.claimant.owner).second) {
-      asking[request.any_port_of.value()].push_back(&request);
-      overdue[*request.any_port_of] +=
-          leases_.is_short() || Clock::now() - waiting.since > kLeaseTakes ? 1 : 0;
-    }
+    if (request.release || is_drained(request.claimant)) continue;
+    if (known.may_have_a_port(request) && find_leased_port(request)) continue;
+    if (known.may_have_rivals(request) && !rivals_of(request).refusal.empty()) continue;
+    if (!owners.emplace(request.claimant.backend, request.claimant.owner).second) continue;
+    const ServiceId service = request.any_port_of.value();
+    asking[service].push_back(&request);
+    if (leases_.is_short() || Clock::now() - waiting.since > kLeaseTakes) ++overdue[service];
   }
   for (const auto& [service, count] : overdue) {
-    const size_t spare = count > 0 ? leases_.spare_ports(service).size() : 0;
+    const size_t spare = leases_.spare_ports(service).size();
     if (count > spare) cut_rests_short(claims_, service, count - spare, Clock::now());
   }
   std::vector<ServicePort> fresh;

@@ -217,6 +217,30 @@ def test_twelve_thousand_matches_each_get_a_port(files: Fabric, monkeypatch: pyt
         assert fabric.play(20_000 + match)[0] == SITES[match % 3]
 
 
+def test_requests_that_wait_for_a_port_hold_up_no_renewal(files: Fabric) -> None:
+    """Each is answered, and so is each renewal, within the 2 s after which the admin port would give up."""
+    fabric = start(files, "20000-39999")
+    token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
+
+    def post(path: str) -> str:
+        request = Request(fabric.url(EAST, path), b"", {"Authorization": f"Bearer {token}"})
+        try:
+            return str(DIRECT.open(request, timeout=10).read().decode())
+        except HTTPError as error:
+            return error.read().decode()
+
+    def renew(first: int) -> bool:
+        return '"claimed":true' in post(f"/claim?ports={first}-{first + 99}&owner=m{first}&ttl_s=600")
+
+    with ThreadPoolExecutor(200) as pool:
+        list(pool.map(lambda first: eventually(lambda: renew(first)), range(20000, 40000, 100)))
+        waiting = [pool.submit(post, f"/claim?ports=any&owner=w{number % 200}") for number in range(600)]
+        while not waiting[-1].done():
+            assert renew(20000)
+            time.sleep(0.2)
+    assert all("no spare port" in one.result() for one in waiting[:200])
+
+
 def test_a_service_that_is_applied_later_leases_ports_too(
     files: Fabric, monkeypatch: pytest.MonkeyPatch
 ) -> None:
