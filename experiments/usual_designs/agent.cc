@@ -126,7 +126,7 @@ bool Agent::has_gone_deaf() const { return false; }
 
 void Agent::check_table() {}
 
-void Agent::doubt_table() {}
+void Agent::doubt_table(Time /*last_run*/) {}
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::trusts_table() const { return true; }

@@ -11,8 +11,8 @@ namespace {
 // A host whose stock has run out gets more within this, if etcd has any.
 constexpr Duration kLeaseTakes = 750ms;
 
-// Hundreds of requests may wait beside tens of thousands of claims, and are looked at every few milliseconds. One
-// pass over the claims shows which few of them are worth a search.
+// Hundreds of requests may wait beside tens of thousands of claims, and are looked at every few milliseconds.
+// One pass over the claims shows which few of them are worth a search.
 class Acquaintances {
  public:
   Acquaintances(const auto& all_waiting, const HeldClaims& claims) {
@@ -52,7 +52,8 @@ bool ClaimBook::find_leased_port(ClaimRequest& request) const {
     if (!held.is_leased || !held.confirmed || held.claimant.owner != request.claimant.owner ||
         !request.is_for(held.claimant.backend))
       continue;
-    if (held.is_live() || (request.release && (held.has_lapsed() || !held.rests_since))) request.ports.push_back(port);
+    if (held.is_live() || (request.release && (held.has_lapsed() || !held.rests_since)))
+      request.ports.push_back(port);
     if (revives_lease(request, port)) lapsed = port;
   }
   if (request.ports.empty() && lapsed) request.ports = {*lapsed};
@@ -74,7 +75,7 @@ bool ClaimBook::revives_lease(const ClaimRequest& request, ServicePort port) con
 
 // All that wait share one write of the file and one change of the gate. They then go on as renewals.
 void ClaimBook::give_out_ports() {
-  has_news_ = false;
+  is_asked_for_a_port_ = false;
   const std::vector<ServicePort> fresh = assign_spare_ports();
   std::string obstacle = "this host has no spare port: " + leases_.shortage();
   bool has_failed = false;

@@ -1,6 +1,7 @@
 """Claims of any port, which come from the blocks that a host has leased."""
 
 import json
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -217,8 +218,12 @@ def test_twelve_thousand_matches_each_get_a_port(files: Fabric, monkeypatch: pyt
         assert fabric.play(20_000 + match)[0] == SITES[match % 3]
 
 
-def test_requests_that_wait_for_a_port_hold_up_no_renewal(files: Fabric) -> None:
-    """Each is answered, and so is each renewal, within the 2 s after which the admin port would give up."""
+def cpu_s(process: int) -> float:
+    return sum(map(int, Path(f"/proc/{process}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+
+def test_requests_that_wait_for_a_port_do_not_each_search_every_claim(files: Fabric) -> None:
+    """That would take 9 s of CPU in place of 2, all of it with the admin port shut out."""
     fabric = start(files, "20000-39999")
     token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
 
@@ -234,11 +239,12 @@ def test_requests_that_wait_for_a_port_hold_up_no_renewal(files: Fabric) -> None
 
     with ThreadPoolExecutor(200) as pool:
         list(pool.map(lambda first: eventually(lambda: renew(first)), range(20000, 40000, 100)))
-        waiting = [pool.submit(post, f"/claim?ports=any&owner=w{number % 200}") for number in range(600)]
-        while not waiting[-1].done():
-            assert renew(20000)
-            time.sleep(0.2)
-    assert all("no spare port" in one.result() for one in waiting[:200])
+        before_s = cpu_s(fabric.processes[EAST].pid)
+        answers = list(pool.map(lambda number: post(f"/claim?ports=any&owner=w{number}"), range(400)))
+        used_s = cpu_s(fabric.processes[EAST].pid) - before_s
+    assert all("no spare port" in answer for answer in answers)
+    assert used_s < 6
+    assert renew(20000)
 
 
 def test_a_service_that_is_applied_later_leases_ports_too(
