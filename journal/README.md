@@ -629,6 +629,7 @@ Entries from before 0.5.0 use these names:
 
 ### Claims and Kubernetes
 
+- [Claims that waited for a port stopped the admin port](bugs/waiting-claims-stop-the-port.md) (0.6.1)
 - [`any` gave out a rebooted host's ports within seconds](bugs/departed-hosts-ports.md) (0.6.1)
 - [After a node's reboot, two pods' addresses led to each other](bugs/swapped-pods.md) (0.6.1)
 - [A lapsed claim of `any` could not be renewed](bugs/lapsed-lease-lost-its-port.md) (0.6.1)
