@@ -117,8 +117,8 @@ TargetRivals ClaimBook::rivals_of(const ClaimRequest& request) const {
   return ClaimChange(request, claims_).rivals_among(claims_, latest_->settings.services);
 }
 
-std::vector<ServicePort> ClaimBook::assign_spare_ports() {
-  std::map<ServiceId, std::vector<const ClaimRequest*>> asking;
+ClaimBook::RequestsByService ClaimBook::gather_requests_for_ports() {
+  RequestsByService asking;
   std::set<std::pair<uint16_t, std::string>> owners;
   std::map<ServiceId, size_t> overdue;
   const Acquaintances known(portless_, claims_);
@@ -136,8 +136,12 @@ std::vector<ServicePort> ClaimBook::assign_spare_ports() {
     const size_t spare = leases_.spare_ports(service).size();
     if (count > spare) cut_rests_short(claims_, service, count - spare, Clock::now());
   }
+  return asking;
+}
+
+std::vector<ServicePort> ClaimBook::assign_spare_ports() {
   std::vector<ServicePort> fresh;
-  for (const auto& [service, requests] : asking) {
+  for (const auto& [service, requests] : gather_requests_for_ports()) {
     for (auto request = requests.begin();
          const ServicePort port : leases_.find_spare(service, requests.size(), progress_.read)) {
       if (is_closed(port)) continue;
