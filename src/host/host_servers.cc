@@ -151,6 +151,8 @@ std::optional<bpf::Target> HostServers::target_of(const Hold& hold) const {
   if (hold.server_number == kServerAsAsked) return bpf::Target{};
   const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
   if (record == nullptr && hold.server_number == ServerRecord::kClaimedAsAsked) return bpf::Target{};
+  // With that port lost, the server would take the flow for its client's other one.
+  if (record != nullptr && record->has_seen_ports() && redirected_.seen_port(hold) == 0) return std::nullopt;
   return record != nullptr && is_there(*record) ? std::optional(record->target) : std::nullopt;
 }
 

@@ -47,7 +47,20 @@ class OwnListeners {
   // Whether Linux may give the listener's datagrams to a socket that is not of its group.
   bool has_stranger_beside(const Group& group, uint16_t port, const UdpListener& listener);
 
+  // A server's socket may hide an earlier server's, which hears the port again when the later one closes. The
+  // kernel would not notice that, since its number is lower. Call this for each listener that gets a datagram.
+  bool may_hide_another(const Endpoint& server, const UdpListener& listener, uint64_t claim);
+  bool was_hidden(const Endpoint& server, uint32_t cookie) const;
+
  private:
+  struct History {
+    UdpListener last;
+    uint64_t claim = 0;
+    uint32_t earlier = 0;  // Another server's, until it is known to have closed.
+    uint32_t hidden = 0;   // The last of those that was found open.
+    Time looked_at{};
+  };
+
   const std::vector<UdpListener>& all_at(uint16_t port);
 
   bpf::HostState& state_;
@@ -57,6 +70,7 @@ class OwnListeners {
   absl::flat_hash_map<uint16_t, std::vector<UdpListener>> at_ports_;
   // By what the players ask, and whether they have a claim.
   absl::flat_hash_map<std::pair<Endpoint, bool>, absl::flat_hash_set<uint32_t>> groups_;
+  absl::flat_hash_map<Endpoint, History> histories_;
   TokenBucket group_lists_{20,
                            20};  // Each takes milliseconds. A group that gets none is met at its next flow.
 };

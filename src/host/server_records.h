@@ -20,12 +20,14 @@ struct ServerRecord {
   bool operator==(const ServerRecord&) const = default;
   bool is_named() const { return target.origin > bpf::Origin::kLearnt; }
   bool is_away() const { return target.origin != bpf::Origin::kNone && !target.is_local; }
+  // Its server knows its flows' clients by other ports, which only RedirectedFlows has.
+  bool has_seen_ports() const { return target.is_redirect() && has_target_alone; }
 
   bpf::PortKey port;
   bpf::Target target{};
   ServerNumber number = kServerAsAsked;  // So has a free place in the file.
   bool is_gone : 1 = false;
-  bool has_target_alone : 1 = false;                    // Its claim is not shared.
+  bool has_target_alone : 1 = false;                    // Its claim is not shared, or see has_seen_ports().
   uint16_t service = 0;                                 // Whose backend's target it is.
   uint64_t claim = 0;                                   // See HeldClaim::server.
   std::chrono::steady_clock::time_point targeted_at{};  // By that claim.

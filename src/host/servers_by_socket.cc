@@ -51,6 +51,7 @@ HostServers::Identity HostServers::check_listener(Hold& hold, const Endpoint& se
   }
   // Until then its datagrams keep coming to the agent.
   if (udp.socket != UdpHold::kNoSocketYet) udp.sockets_met = sockets_met;
+  if (listener && listeners_.may_hide_another(server, *listener, claim_of(hold))) udp.sockets_met = 0;
   return Identity::kSame;
 }
 
@@ -65,7 +66,7 @@ HostServers::Identity HostServers::identify_listener(const Hold& hold, const End
     listeners_.meet_group(group, server.port, listener);
   if (!knows_socket(hold)) return Identity::kSame;
   if (!listeners_.are_one_group(group, hold.udp.socket, listener.cookie))
-    return is_contested ? Identity::kOther : identify_new_socket(hold);
+    return is_contested || listeners_.was_hidden(server, listener.cookie) ? Identity::kOther : identify_new_socket(hold);
   return is_contested && listeners_.has_stranger_beside(group, server.port, listener) ? Identity::kUnknown
                                                                                       : Identity::kSame;
 }

@@ -143,6 +143,11 @@ inline void map_if_forgotten(const SkbHeaders& packet, Hand& hand) {
   const SkbHeaders& packet = hand.packet;
   hand.turn = {.is_local = is_local};
   if (hand.has_ends) {
+    // A macvlan container's packet leaves by the host's card without having come in, as the host's own do.
+    if (is_local && !packet.is_tcp() && !packet.is_error && has_targets() && !is_anycast(packet.source.address)) {
+      hand.peer = {packet.destination, packet.source};
+      hand.turn.is_local = !is_known_server(hand.peer);
+    }
     find_source(skb, hand);
     if (hand.turn.step == Step::kTracked) map_if_forgotten(packet, hand);
   }

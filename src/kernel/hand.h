@@ -60,12 +60,12 @@ struct Hand {
   int verdict;
   bool has_target;
   bool lacks_target;
-  bool lacks_station;
   bool is_routine;
   bool is_tied;         // See tying().
   bool has_met_lookup;  // The program at socket lookups has run. It ends with the agent.
   bool is_asking;       // A socket lookup is our own.
   ReplyWay reply_way;
+  bool lacks_station;
   LentExit exit;
   SipKey exit_key;
   alignas(8) std::array<uint8_t, TunnelHeader::kBytes> tunnel;

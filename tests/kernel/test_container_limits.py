@@ -98,3 +98,24 @@ def test_known_issue_a_macvlan_container_that_is_replaced_passes_on_no_player(la
             player.socket.send(b"who")
             if readable([player.socket], 0.3) and json.loads(player.socket.recv(200))["number"] != first:
                 raise PassedError
+
+
+def test_a_macvlan_container_may_send_its_replies_past_the_host(lab: Lab) -> None:
+    """Its gateway is the host's own, as Docker makes it."""
+    require_device_type("macvlan")
+    match = Match(lab, 60)
+    gateway = json.loads(shell(lab, "ip -json -4 route show default"))[0]["gateway"]
+    hardware_address = json.loads(shell(lab, f"ip -json neighbour show {gateway}"))[0]["lladdr"]
+    script = f"""ip link add link eth0 name beside up type macvlan mode bridge
+        ip address add 172.20.0.1/24 dev beside
+        ip link add link eth0 name inner type macvlan mode bridge; ip link set inner netns {match.server.pid}"""
+    shell(lab, script)
+    match.shell(f"""ip address add 172.20.0.60/24 dev inner; ip link set inner up
+        ip neighbour add {gateway} lladdr {hardware_address} dev inner
+        ip route replace default via {gateway} dev inner onlink""")
+    wait_for_hosts(lab, 1)
+    claim(lab, 7460, [f"172.20.0.60:{ECHO_PORT}"])
+    players = [Player(lab, kind, 7460) for kind in (TCP, UDP)]
+    assert answers(players * 3) == {match.name}
+    restart_agent(lab)
+    assert answers(players) == {match.name}

@@ -15,11 +15,13 @@ from echo_matches import (
     matches_lab,
     stations_file,
 )
+from harms import EndedError
 from harness import Lab, readable, wait_until
 from running_clock import rest, turns
 from strict_host import TCP, UDP, V4, own_address, shell
 
 OWN_SUBNET_ONLY = "sysctl -q net.ipv4.conf.all.arp_ignore=2"
+ANSWERS_AT_ONCE = "sysctl -q net.ipv4.conf.eth0.proxy_arp=1 net.ipv4.neigh.eth0.proxy_delay=0"
 LONGER_THAN_A_SILENCE_S = 2.5
 
 
@@ -108,25 +110,44 @@ def test_one_that_answers_is_missed_in_spite_of_its_permanent_entry(lab: Lab) ->
     assert answers(players) == {TOLD}
 
 
-def test_a_second_proxy_is_not_taken_for_a_successor(lab: Lab) -> None:
-    """The first takes its time over a question to all. The second does not, and joins in later."""
-    guest, proxies = Match(lab, 54), [Match(lab, 55), Match(lab, 56)]
+def behind_two_proxies(lab: Lab, last: int) -> tuple[Match, list[Match]]:
+    """Its address ends in that number. Only the first proxy answers for it."""
+    guest, proxies = Match(lab, last), [Match(lab, last + 1), Match(lab, last + 2)]
     shell(lab, f"ip link delete {guest.link}")
     for number, proxy in enumerate(proxies):
         proxy.shell(f"""sysctl -q net.ipv4.ip_forward=1
             ip link add name behind up type veth peer name way{number} netns {guest.server.pid}
             ip address add 169.254.{number}.1/24 dev behind
-            ip route add 172.17.0.54 via 169.254.{number}.2""")
+            ip route add 172.17.0.{last} via 169.254.{number}.2""")
         guest.shell(f"ip link set way{number} up; ip address add 169.254.{number}.2/24 dev way{number}")
-    guest.shell("""sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.way1.rp_filter=0
-        ip address add 172.17.0.54/32 dev way0; ip route add default via 169.254.0.1 src 172.17.0.54""")
-    answers_at_once = "sysctl -q net.ipv4.conf.eth0.proxy_arp=1 net.ipv4.neigh.eth0.proxy_delay=0"
-    proxies[0].shell(answers_at_once)
+    guest.shell(f"""sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.way1.rp_filter=0
+        ip address add 172.17.0.{last}/32 dev way0; ip route add default via 169.254.0.1 src 172.17.0.{last}""")
+    proxies[0].shell(ANSWERS_AT_ONCE)
+    return guest, proxies
+
+
+def test_a_second_proxy_is_not_taken_for_a_successor(lab: Lab) -> None:
+    """The first takes its time over a question to all. The second does not, and joins in later."""
+    guest, proxies = behind_two_proxies(lab, 54)
     players = join(guest, 7454)
     guest.wait_until_known()
     proxies[0].shell("sysctl -q net.ipv4.neigh.eth0.proxy_delay=6000")
-    proxies[1].shell(answers_at_once)
+    proxies[1].shell(ANSWERS_AT_ONCE)
     loses_one = "type filter hook input priority 0; arp daddr ip 172.17.0.54 quota until 40 bytes drop;"
     proxies[0].shell(f"nft 'table arp lossy {{ chain c {{ {loses_one} }}; }}'")
     for _ in turns(LONGER_THAN_A_SILENCE_S, every_s=0.2):
         assert answers(players) == {guest.name}
+
+
+@pytest.mark.xfail(strict=True, raises=EndedError, reason="docs/known-issues.md")
+def test_known_issue_a_proxy_takes_over_from_a_dead_one(lab: Lab) -> None:
+    guest, proxies = behind_two_proxies(lab, 60)
+    player = join(guest, 7460)[0]
+    guest.wait_until_known()
+    proxies[1].shell(ANSWERS_AT_ONCE)
+    guest.shell("ip route replace default via 169.254.1.1 src 172.17.0.60")
+    proxies[0].crash()
+    shell(lab, "ip neighbour flush 172.17.0.60")
+    rest(LONGER_THAN_A_SILENCE_S)
+    if player.ask() == TOLD:
+        raise EndedError

@@ -176,20 +176,19 @@ def test_no_handover_goes_ahead_before_the_file_has_the_port(lab: Lab) -> None:
         both.talk()
 
 
-class WrongFlowError(Exception):
-    """A datagram has passed for one of the other flow."""
-
-
-@pytest.mark.xfail(strict=True, raises=WrongFlowError, reason="docs/known-issues.md")
-def test_known_issue_both_outlive_the_loss_of_that_file(lab: Lab) -> None:
+def test_the_second_does_not_pass_for_the_first_if_that_file_is_lost(lab: Lab) -> None:
     with twins(lab, V4) as both:
         both.join()
         for folder in {state_dir(lab), stations_file(lab).parent}:
             (folder / "flow-ports").unlink()
         restart_agent(lab)
-        both.client.sendto(b"move", both.ends[1])
-        if both.server.recvfrom(100)[1] != both.players[1]:
-            raise WrongFlowError
+        both.client_speaks(0)
+        both.server_speaks(0)
+        both.client.connect(both.ends[1])
+        both.client.send(b"move")
+        with pytest.raises(ConnectionRefusedError):
+            both.client.recv(100)
+        assert not readable([both.server], 0)
 
 
 @both_families

@@ -114,11 +114,26 @@ def test_a_successor_that_binds_before_the_last_has_closed_gets_none(lab: Lab, p
         if user == 0:
             claim(lab, port, [], "--owner=next")
         with listen(lab, port, user) as successor:
-            newcomers = join(lab, successor)
+            play(successor, newcomers := [Player(lab, UDP, port)])
             assert_told(players, successor)
             first.close()
+            join(lab, successor)
             assert_told(players + quiet, successor)
             play(successor, newcomers)
+
+
+@pytest.mark.parametrize(("port", "user"), [(7493, 0), (7494, NOBODY)], ids=["claim", "user"])
+def test_nor_does_the_last_one_get_that_successors(lab: Lab, port: int, user: int) -> None:
+    with listen(lab, port) as first:
+        players = join(lab, first)
+        if user == 0:
+            claim(lab, port, [], "--owner=next")
+        with listen(lab, port, user) as successor:
+            newcomers = [Player(lab, UDP, port) for _ in range(2)]
+            play(successor, newcomers * 5)
+        assert_told(newcomers[:1], first)
+        play(first, players)
+        assert_told(newcomers, first)
 
 
 def test_nor_does_one_that_shares_the_port_with_it(lab: Lab) -> None:
