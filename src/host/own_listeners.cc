@@ -76,7 +76,8 @@ bool OwnListeners::has_stranger_beside(const Group& group, uint16_t port, const 
 bool OwnListeners::may_hide_another(const Endpoint& server, const UdpListener& listener, uint64_t claim) {
   constexpr Duration kBetweenLooks = 1s;
   History& history = histories_[server];
-  if (listener.cookie != history.last.cookie && (listener.user != history.last.user || claim != history.claim)) {
+  if (listener.cookie != history.last.cookie &&
+      (listener.user != history.last.user || claim != history.claim)) {
     history.earlier = history.last.cookie;
     history.looked_at = {};
   }
@@ -85,7 +86,8 @@ bool OwnListeners::may_hide_another(const Endpoint& server, const UdpListener& l
   if (history.earlier == 0) return false;
   if (const Time now = clock_now(); now - history.looked_at >= kBetweenLooks && group_lists_.take(now)) {
     history.looked_at = now;
-    if (std::ranges::count(all_at(server.port), history.earlier, &UdpListener::cookie) == 0) history.earlier = 0;
+    if (std::ranges::count(all_at(server.port), history.earlier, &UdpListener::cookie) == 0)
+      history.earlier = 0;
     if (history.earlier != 0) history.hidden = history.earlier;
   }
   return history.earlier != 0;

@@ -48,7 +48,8 @@ class OwnListeners {
   bool has_stranger_beside(const Group& group, uint16_t port, const UdpListener& listener);
 
   // A server's socket may hide an earlier server's, which hears the port again when the later one closes. The
-  // kernel would not notice that, since its number is lower. Call this for each listener that gets a datagram.
+  // kernel would not notice that, since its number is lower. Call this for each listener that gets a
+  // datagram.
   bool may_hide_another(const Endpoint& server, const UdpListener& listener, uint64_t claim);
   bool was_hidden(const Endpoint& server, uint32_t cookie) const;
 

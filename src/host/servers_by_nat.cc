@@ -110,7 +110,10 @@ void HostServers::bind(Hold& hold, const bpf::Target& target) {
   const ServerRecord* known = records_.find(port, hold.server_number);
   if (known != nullptr && known->is_named()) return;  // The news was of the tuple's last flow.
   const std::optional<ServerNumber> number =
-      number_of({.port = port, .target = target, .has_target_alone = target.is_redirect() && redirected_.seen_port(hold) != 0, .claim = known != nullptr ? known->claim : 0});
+      number_of({.port = port,
+                 .target = target,
+                 .has_target_alone = target.is_redirect() && redirected_.seen_port(hold) != 0,
+                 .claim = known != nullptr ? known->claim : 0});
   number ? hold.name_server(*number) : void(losses_[hold.id] = {hold.flow, {}});
   note_witness(hold, target);
 }

@@ -66,7 +66,8 @@ HostServers::Identity HostServers::identify_listener(const Hold& hold, const End
     listeners_.meet_group(group, server.port, listener);
   if (!knows_socket(hold)) return Identity::kSame;
   if (!listeners_.are_one_group(group, hold.udp.socket, listener.cookie))
-    return is_contested || listeners_.was_hidden(server, listener.cookie) ? Identity::kOther : identify_new_socket(hold);
+    return is_contested || listeners_.was_hidden(server, listener.cookie) ? Identity::kOther
+                                                                          : identify_new_socket(hold);
   return is_contested && listeners_.has_stranger_beside(group, server.port, listener) ? Identity::kUnknown
                                                                                       : Identity::kSame;
 }

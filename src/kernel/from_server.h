@@ -144,7 +144,8 @@ inline void map_if_forgotten(const SkbHeaders& packet, Hand& hand) {
   hand.turn = {.is_local = is_local};
   if (hand.has_ends) {
     // A macvlan container's packet leaves by the host's card without having come in, as the host's own do.
-    if (is_local && !packet.is_tcp() && !packet.is_error && has_targets() && !is_anycast(packet.source.address)) {
+    if (is_local && !packet.is_tcp() && !packet.is_error && has_targets() &&
+        !is_anycast(packet.source.address)) {
       hand.peer = {packet.destination, packet.source};
       hand.turn.is_local = !is_known_server(hand.peer);
     }

@@ -108,7 +108,8 @@ def test_a_macvlan_container_may_send_its_replies_past_the_host(lab: Lab) -> Non
     hardware_address = json.loads(shell(lab, f"ip -json neighbour show {gateway}"))[0]["lladdr"]
     script = f"""ip link add link eth0 name beside up type macvlan mode bridge
         ip address add 172.20.0.1/24 dev beside
-        ip link add link eth0 name inner type macvlan mode bridge; ip link set inner netns {match.server.pid}"""
+        ip link add link eth0 name inner type macvlan mode bridge
+        ip link set inner netns {match.server.pid}"""
     shell(lab, script)
     match.shell(f"""ip address add 172.20.0.60/24 dev inner; ip link set inner up
         ip neighbour add {gateway} lladdr {hardware_address} dev inner

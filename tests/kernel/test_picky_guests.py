@@ -121,7 +121,8 @@ def behind_two_proxies(lab: Lab, last: int) -> tuple[Match, list[Match]]:
             ip route add 172.17.0.{last} via 169.254.{number}.2""")
         guest.shell(f"ip link set way{number} up; ip address add 169.254.{number}.2/24 dev way{number}")
     guest.shell(f"""sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.way1.rp_filter=0
-        ip address add 172.17.0.{last}/32 dev way0; ip route add default via 169.254.0.1 src 172.17.0.{last}""")
+        ip address add 172.17.0.{last}/32 dev way0
+        ip route add default via 169.254.0.1 src 172.17.0.{last}""")
     proxies[0].shell(ANSWERS_AT_ONCE)
     return guest, proxies
 
