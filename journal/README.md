@@ -688,6 +688,8 @@ Entries from before 0.5.0 use these names:
 - [The next pod on the host's network got the last one's players](bugs/next-pod-on-the-hosts-network.md) (0.6.1)
 - [A host that stopped forwarding left its containers' UDP players hanging](bugs/host-stops-forwarding.md) (0.6.1)
 - [A claim that dropped an address family left those players to the next match](bugs/claim-drops-a-family.md) (0.6.1)
+- [Two redirected flows became one when `flow-ports` was lost](bugs/lost-flow-ports.md) (0.6.1)
+- [A macvlan container with its usual gateway left its UDP players hanging](bugs/macvlan-with-its-own-gateway.md) (0.6.1)
 
 ### The kernel path and routers
 
