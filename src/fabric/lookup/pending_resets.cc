@@ -17,7 +17,7 @@ constexpr uint8_t kMostTries = 8;
 // Cases that begin after a hitch still probe in time. Too many could not, and would overload the forwarder
 // just as the way comes back.
 bool PendingResets::may_expect_quorum() const {
-  const Duration wait = clients_.size() > node_.settings.crowd ? kOutageAllowed : kHitchAwaitedFor;
+  const Duration wait = is_crowd() ? kOutageAllowed : kHitchAwaitedFor;
   return node_.peers.has_quorum() || node_.peers.since_quorum_lost() < wait;
 }
 

@@ -37,6 +37,7 @@ class PendingResets {
   // silences are short, and no case can end a connection in its first second.
   bool may_expect_quorum() const;
   bool is_worth_waiting_for(NodeId host) const;
+  bool crowd_awaits_quorum() const { return is_crowd() && !node_.peers.has_quorum() && may_expect_quorum(); }
 
   // Returns the client's silent host if it is being looked after, and otherwise kNone.
   NodeId see_again(const Key& key, uint32_t ack, Time seen_at, bool has_bytes);
@@ -90,6 +91,7 @@ class PendingResets {
     Time prodded_at{};
   };
 
+  bool is_crowd() const { return clients_.size() > node_.settings.crowd; }
   Client* find(uint64_t id) const { return clients_.find(id); }
   uint64_t newest_id(const Key& key) const {
     return ids_.find(key.hash, clients_.first_id(), [](uint64_t /*id*/) { return true; }).value_or(0);

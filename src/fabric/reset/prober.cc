@@ -48,6 +48,7 @@ Time Prober::tick() {
       if (due > now) return std::min(std::max(due, now + kRest), take_up_quiet_flows());
       // Players' packets come first, and the inbox may hold news that spares the probes.
       if (node_.load.behind() && now < next.hurry_at + kProbesYieldFor) return now + 1ms;
+      if (next.round > 0 && witnesses_.answers_are_kept()) return now + kRest;
       Pass pass = std::move(passes_.extract(passes_.begin()).mapped());
       if (const Time later = earliest(pass); later > now) {
         passes_.emplace(later, std::move(pass));

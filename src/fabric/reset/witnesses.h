@@ -29,6 +29,8 @@ class Witnesses {
   // Rises whenever a client of the shard that had been heard has to speak again.
   uint32_t forgotten(ShardId shard) const { return forgotten_[shard]; }
   bool answers_are_late() const { return lookups_.has_backlog(); }
+  // The ingresses keep very many answers to themselves until the quorum is back.
+  bool answers_are_kept() const { return lookups_.resets().crowd_awaits_quorum(); }
   Time tick();
   void serialize(Archive& archive);
 
