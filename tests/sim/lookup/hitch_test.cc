@@ -94,6 +94,19 @@ TEST(AHitchOfAllLinks, AddsLittleToALoss) {
   }
 }
 
+TEST(AHitchOfAllLinks, HasALostSitesCrowdProbedLess) {
+  const auto probes = [](size_t crowd) {
+    Crowd stage(/*udp=*/0, crowd);
+    stage.players.connect_newcomers(kClients, std::nullopt);
+    stage.run_for(2s);
+    stage.darken(kLost);
+    stage.run_for(300ms);
+    stage.silence(950ms);
+    return stage.fleet.counters()[Counter::kProbeDyingHost];
+  };
+  EXPECT_LT(probes(0), probes(Settings().crowd));
+}
+
 TEST(AStormOfCases, WritesLittleToSilentSites) {
   const auto reads = [](size_t storm_clients) {
     Crowd stage(/*udp=*/0, Settings().crowd, storm_clients);
