@@ -27,12 +27,6 @@ size_t sites_lost_with(const Node& node, const Peer& host) {
 
 bool is_storm(const Node& node) { return node.load.open_lookups() >= node.settings.storm_clients; }
 
-// With very many cases and no quorum, their letters to the silent sites would be lost, or all come at once.
-SiteSet sites_spared(const Node& node) {
-  if (node.peers.has_quorum() || !is_storm(node)) return {};
-  return SiteSet::first(node.settings.sites).where([&](SiteId site) { return !node.peers.site_alive(site); });
-}
-
 bool silent_together(const Node& node) {
   Duration shortest = Duration::max();
   Duration longest{};
@@ -139,6 +133,11 @@ void Lookup::read_homes(Node& node, Seats& seats, bool overdue) {
   const SiteSet spared = overdue ? SiteSet{} : sites_spared(node);
   lacks_quorum_ |= !spared.empty();
   seats.send(key.shard, read(node), answered_ | ~panel_.voters | spared, overdue);
+}
+
+SiteSet sites_spared(const Node& node) {
+  if (node.peers.has_quorum() || !is_storm(node)) return {};
+  return SiteSet::first(node.settings.sites).where([&](SiteId site) { return !node.peers.site_alive(site); });
 }
 
 bool take_turn_to_ask(const Node& node, Peer& host) {

@@ -145,6 +145,9 @@ class Lookup : public PendingItem {
   msg::Numbers numbers_{};  // The hosts are asked about this packet's connection.
 };
 
+// With very many cases and no quorum, their letters to the silent sites would be lost, or all come at once.
+SiteSet sites_spared(const Node& node);
+
 // One answer from a host in trouble clears it for all its tuples, so it is asked about few of them.
 bool take_turn_to_ask(const Node& node, Peer& host);
 

@@ -37,6 +37,12 @@ Lookups::Lookups(const IngressParts& parts, Openings& openings, const Votes& vot
       cases_(parts),
       passing_(parts, cases_, passed_, resets_) {}
 
+// In a long cut the clients take turns: TCP tries again, and the cases that have begun can then end in time.
+bool Lookups::has_no_time_for_case(const Key& key) const {
+  return key.flow.is_tcp() && !node_.peers.has_quorum() && cases_.size() > node_.settings.crowd &&
+         node_.load.lately_behind() && cases_.find(key) == nullptr;
+}
+
 // Most misses are of connections that have moved, and need no case. But a UDP packet may open a flow, and
 // nobody resends it if the home has just failed, so it is kept here while the home is asked. And if
 // the tuple is still being opened here, its host may have been cut off.
@@ -74,6 +80,7 @@ void Lookups::on_miss(const Key& key, const Packet& packet, Time received, Datag
 void Lookups::on_returned(Peer& from, const Key& key, const Packet& packet, Time received,
                           const msg::Returned& returned) {
   passed_.settle(returned.id);
+  if (has_no_time_for_case(key)) return node_.counters.add(Counter::kDropLookupsFull);
   if (from.info.site != node_.self.site && returned.hint.sure && returned.hint.votes.empty())
     key.flow.is_tcp() ? limits_.note_waste() : limits_.note_vain_datagram();
   Case* open_case = cases_.find_or_open(key);
@@ -117,8 +124,8 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     node_.counters.add(Counter::kTunnelled);
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
   }
-  if (packet.kind == PacketKind::kUdp && may_be_hitch(node_.peers, route.host) &&
-      cases_.find(key.flow) == nullptr) {
+  if (has_no_time_for_case(key) || (packet.kind == PacketKind::kUdp && may_be_hitch(node_.peers, route.host) &&
+      cases_.find(key.flow) == nullptr)) {
     node_.counters.add(Counter::kTunnelled);
     return node_.tunnel(route, packet.bytes, name);
   }
@@ -324,6 +331,7 @@ void Lookups::look_up(const PassedPackets::Passed& passed) {
   if (node_.now() - passed.received >= kDeadline) return node_.counters.add(Counter::kDropTooOld);
   const Packet packet = parse_packet(passed.packet, Direction::kToServer);
   const Key key = node_.hasher.key(packet.flow);
+  if (has_no_time_for_case(key)) return node_.counters.add(Counter::kDropLookupsFull);
   Case* open_case = cases_.find_or_open(key);
   if (open_case == nullptr) return;
   cases_.take(*open_case, packet, passed.received);

@@ -47,6 +47,7 @@ class Lookups {
 
  private:
   void look_up_failed(const Key& key, Backlog backlog, const Openings::Failure& failure);
+  bool has_no_time_for_case(const Key& key) const;
   void pass_again(const PassedPackets::Passed& passed);
   void rescue(const PassedPackets::Passed& passed);
   void release(const PassedPackets::Passed& passed);

@@ -120,6 +120,18 @@ TEST(AStormOfCases, WritesLittleToSilentSites) {
   EXPECT_LT(reads(0), reads(Settings().storm_clients) * 3 / 4);
 }
 
+TEST(AStormOfCases, StopsGrowingAtAForwarderThatIsShortOfTime) {
+  const auto cases = [](size_t crowd) {
+    Crowd stage(/*udp=*/0, crowd);
+    for (Process& forwarder : stage.fleet.forwarders)
+      forwarder.starve(30ms, 10ms, stage.world.timeline.now() + 3s);
+    stage.run_for(700ms);
+    stage.silence(1600ms);
+    return stage.wide_lookups();
+  };
+  EXPECT_LT(cases(5), cases(Settings().crowd) / 2);
+}
+
 TEST(ACrowdInASplit, IsResetInTime) {
   Crowd stage(/*udp=*/0, /*crowd=*/10, /*storm_clients=*/0);
   stage.set_split(kSites / 2, true);
