@@ -124,7 +124,7 @@ TEST(AStormOfCases, StopsGrowingAtAForwarderThatIsShortOfTime) {
   const auto cases = [](size_t crowd) {
     Crowd stage(/*udp=*/0, crowd);
     for (Process& forwarder : stage.fleet.forwarders)
-      forwarder.starve(30ms, 10ms, stage.world.timeline.now() + 3s);
+      forwarder.starve(70ms, 5ms, stage.world.timeline.now() + 3s);
     stage.run_for(700ms);
     stage.silence(1600ms);
     return stage.wide_lookups();
