@@ -245,7 +245,8 @@ void Decider::brief_homes(Case& open_case) {
     // It may have used up its life in the grace.
     if (node_.services.grace_of(open_case.key.flow) > Duration{}) open_case.opened_at = node_.now();
     seats_.send_to_panel(open_case.key.shard,
-                         msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack}, sites_spared(node_));
+                         msg::Brief{open_case.key.flow, named.route, open_case.evidence->ack},
+                         sites_spared(node_));
   }
 }
 

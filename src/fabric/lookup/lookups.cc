@@ -124,8 +124,9 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     node_.counters.add(Counter::kTunnelled);
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
   }
-  if (has_no_time_for_case(key) || (packet.kind == PacketKind::kUdp && may_be_hitch(node_.peers, route.host) &&
-      cases_.find(key.flow) == nullptr)) {
+  if (has_no_time_for_case(key) ||
+      (packet.kind == PacketKind::kUdp && may_be_hitch(node_.peers, route.host) &&
+       cases_.find(key.flow) == nullptr)) {
     node_.counters.add(Counter::kTunnelled);
     return node_.tunnel(route, packet.bytes, name);
   }

@@ -46,9 +46,7 @@ Time Prober::tick() {
       if (passes_.empty()) return take_up_quiet_flows();
       const auto& [due, next] = *passes_.begin();
       if (due > now) return std::min(std::max(due, now + kRest), take_up_quiet_flows());
-      // Players' packets come first, and the inbox may hold news that spares the probes.
-      if (node_.load.behind() && now < next.hurry_at + kProbesYieldFor) return now + 1ms;
-      if (next.round > 0 && witnesses_.answers_are_kept()) return now + kRest;
+      if (must_yield(next)) return now + 1ms;
       Pass pass = std::move(passes_.extract(passes_.begin()).mapped());
       if (const Time later = earliest(pass); later > now) {
         passes_.emplace(later, std::move(pass));
@@ -65,6 +63,12 @@ Time Prober::tick() {
     probe_targets();
   }
   return allowance_.open(now) ? now : allowance_.opens_at() + kRest;
+}
+
+// Players' packets come first, and the inbox or the quorum's return may bring news that spares the probes.
+bool Prober::must_yield(const Pass& pass) const {
+  return (node_.load.behind() && node_.now() < pass.hurry_at + kProbesYieldFor) ||
+         (pass.round > 0 && witnesses_.answers_are_kept());
 }
 
 void Prober::find_troubled_hosts() {

@@ -62,6 +62,7 @@ class Prober {
     bool dead = false;
   };
 
+  bool must_yield(const Pass& pass) const;
   void find_troubled_hosts();
   std::map<NodeId, Trouble> find_troubled_hosts(Duration grace);
   bool is_meant(const Pass& pass, const Flow& flow, NodeId host) const {
