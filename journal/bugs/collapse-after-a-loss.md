@@ -14,7 +14,8 @@ others were 400 ms late, for 400 ms. The forwarders stayed full for 5 s, and nin
 **Fix.** No forwarder believes anything new: its views, verdicts and proofs are as they were. It only does less.
 
 1. Packets are kept without a case for 400 ms, or for 1 s in a crowd, and the pending resets stand for as long. `spec/ending.pml` already lets any time pass
-   between a packet, the homes' answers and the reset, so it did not change. A storm of cases writes only to the homes in sight.
+   between a packet, the homes' answers and the reset, so it did not change. A storm of cases writes only to the homes in sight,
+   and stops growing while the forwarder is behind. A crowd is not probed again until the quorum is back.
 2. Just after a loss, a crowded forwarder's route stays through a hitch.
 3. A short cut is followed by a copy of the recent votes alone. Every copy that no round waits for has a pace.
 
@@ -22,6 +23,20 @@ others were 400 ms late, for 400 ms. The forwarders stayed full for 5 s, and nin
 |---|--:|--:|--:|--:|--:|
 | 0.6.0 | 51,425 | 208,085 | 7,120 | 492,051 | 433,233 |
 | The first three causes removed | 35,668 | 0 | 0 | 248,929 | 16,595 |
+
+Other triggers, in slow motion on a busy machine, one run each. All have the first three causes removed, and few guards or none.
+
+| After the loss | Late | Late resets | Refused in a calm | Wide lookups | Newcomers open again, after the silence |
+|---|--:|--:|--:|--:|---|
+| 400 ms late, from 300 ms | 3,942 | 0 | 0 | 16,759 | |
+| 400 ms late, from 900 ms | 9,943 | 3 | 0 | 14,460 | |
+| 900 ms late, with cases after 400 ms and every guard | 146,955 | 234,039 | 4,223 | 330,544 | 2.1 s |
+| 900 ms late | 45,224 | 224,614 | 356 | 17,245 | 1.6 s |
+| Cut for 3 s, with no bound on the cases | 152,412 | 638,439 | 301,068 | 810,913 | 4.4 s |
+| Cut for 3 s | 65,377 | 647,734 | 179,016 | 270,792 | About 3 s |
+
+**Left.** A cut of 3 s owes most clients a reset, and a case with its probes costs several microseconds. A forwarder of this size cannot end them all in time.
+When a silence ends, each agent gets its clients' kept packets and their resends together, and is full for about 200 ms.
 
 **What failed.** The tester tried each of the first three alone, and none ended the collapse. A trial that froze the monitors' views for 600 ms did. It was
 not taken, since it makes a node believe in a quorum that it cannot see, and does nothing for a longer silence.
