@@ -128,6 +128,8 @@ void Agent::check_table() {}
 
 void Agent::doubt_table(Time /*last_run*/) {}
 
+void Agent::set_replies_may_be_old(bool /*may_be*/) {}
+
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Agent::trusts_table() const { return true; }
 
