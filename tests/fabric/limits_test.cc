@@ -54,7 +54,7 @@ struct Arcade {
       for (const WiredFabric::Sent& sent : std::exchange(fabric.to_servers, {})) {
         const Packet packet = parse_packet(sent.bytes, Direction::kToServer);
         ++delivered[packet.flow];
-        fabric.answer_as_server(packet, kServerIsn);
+        if (servers_answer) fabric.answer_as_server(packet, kServerIsn);
       }
       for (const Owned& bytes : std::exchange(fabric.to_players, {})) {
         const Packet packet = parse_packet(bytes, Direction::kToClient);
@@ -96,6 +96,7 @@ struct Arcade {
 
   WiredFabric fabric;
   std::optional<uint32_t> ingress;
+  bool servers_answer = true;
   bool clients_reply = true;
   uint16_t next_port = 1024;
   absl::flat_hash_map<Flow, size_t> delivered;
@@ -177,6 +178,7 @@ TEST_P(EachKindOfFlow, ANoisyAddressThatRepeatsItselfLeavesPlacesAtTheIngress) {
   ASSERT_EQ(arcade.open(1, noisy()).size(), 1);
   arcade.clients_reply = false;
   const auto make_noise = [&](int batches) {
+    arcade.servers_answer = protocol() == kTcp;  // A datagram after an answer would confirm its flow.
     for (int batch = 0; batch < batches; ++batch) {
       const uint16_t first = arcade.next_port;
       for (int tries = 0; tries < 2; ++tries) {
@@ -188,6 +190,7 @@ TEST_P(EachKindOfFlow, ANoisyAddressThatRepeatsItselfLeavesPlacesAtTheIngress) {
   make_noise(20);
   for (int round = 0; round < 3; ++round) {
     make_noise(1);
+    arcade.servers_answer = true;
     std::vector<Flow> players;
     while (players.size() < 100) players.push_back(many_clients(protocol())(arcade.next_port++));
     for (int tries = 0; tries < 2; ++tries, arcade.run_for(1s)) {
