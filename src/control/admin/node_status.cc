@@ -231,9 +231,11 @@ std::string why_not_ready(const AgentStatus& status, const ControlStatus& contro
 }  // namespace
 
 json status_json(const ForwarderStatus& status, const ControlStatus& control) {
-  json closed_hosts = json::object();
-  for (const auto& [host, services] : status.closed_hosts)
-    closed_hosts[fmt::to_string(fmt::underlying(host))] = services;
+  const auto by_host = [](const std::vector<std::pair<NodeId, uint64_t>>& hosts) {
+    json all = json::object();
+    for (const auto& [host, services] : hosts) all[fmt::to_string(fmt::underlying(host))] = services;
+    return all;
+  };
   json result = common_json(status.self, status.counters, control);
   result.update(table_json(status.table));
   if (control.registry.membership) {
@@ -262,7 +264,8 @@ json status_json(const ForwarderStatus& status, const ControlStatus& control) {
                  {"table_bytes", status.table_bytes},
                  {"hosts", status.hosts},
                  {"hosts_accepting", status.hosts_accepting},
-                 {"closed_hosts", closed_hosts},
+                 {"closed_hosts", by_host(status.closed_hosts)},
+                 {"failing_claims", by_host(status.failing_claims)},
                  {"shut_hosts", status.shut_hosts},
                  {"closed_forwarders", status.closed_forwarders},
                  {"suspect_nodes", status.suspect_nodes},

@@ -51,9 +51,9 @@ std::string doubt_about_a_route(const Survey& survey) {
   return "";
 }
 
-bool seen_closed(const Survey& survey, const SurveyedHost& host, ServiceId service) {
+bool is_seen_in(std::string_view list, const Survey& survey, const SurveyedHost& host, ServiceId service) {
   const nlohmann::json::json_pointer closed(
-      fmt::format("/closed_hosts/{}", fmt::underlying(host.record.node.id)));
+      fmt::format("/{}/{}", list, fmt::underlying(host.record.node.id)));
   return survey.view.contains(closed) && (survey.view[closed].get<uint64_t>() >> service & 1) != 0;
 }
 
@@ -61,8 +61,9 @@ bool seen_closed(const Survey& survey, const SurveyedHost& host, ServiceId servi
 bool known_to_fail(const Survey& survey, const SurveyedHost& host, bool is_shut,
                    const BackendRecord& backend) {
   // A weight of 0 closes the service too, but not to claims.
-  const bool may_take_claims = backend.weight == 0 && !is_shut;
-  if (!may_take_claims && seen_closed(survey, host, backend.service)) return true;
+  const bool may_take_claims =
+      backend.weight == 0 && !is_shut && !is_seen_in("failing_claims", survey, host, backend.service);
+  if (!may_take_claims && is_seen_in("closed_hosts", survey, host, backend.service)) return true;
   if (!host.status.contains("backends")) return false;
   return std::ranges::any_of(host.status["backends"], [&](const nlohmann::json& one) {
     return one["name"] == backend.name && one["healthy"] == false;

@@ -48,7 +48,8 @@ struct ForwarderStatus {
   size_t hosts_accepting = 0;  // Alive, and taking new connections for some service.
   // With a bit for each of its services that the host takes no new connections for.
   std::vector<std::pair<NodeId, uint64_t>> closed_hosts;
-  std::vector<NodeId> shut_hosts{};         // Those of them at which no closed service takes claims either.
+  std::vector<NodeId> shut_hosts{};  // Those of them at which no closed service takes claims either.
+  std::vector<std::pair<NodeId, uint64_t>> failing_claims{};  // At the others, the services that take none.
   std::vector<NodeId> closed_forwarders{};  // They drain, or have a fault or a route in doubt.
   std::vector<NodeId> suspect_nodes;        // Of the membership's forwarders and hosts.
   std::vector<NodeId> dead_nodes;

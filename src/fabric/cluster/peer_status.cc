@@ -1,5 +1,6 @@
 #include "fabric/cluster/peer_status.h"
 
+#include "fabric/cluster/failing_claims.h"
 #include "fabric/cluster/service_reports.h"
 #include "fabric/peers/epochs.h"
 
@@ -34,6 +35,9 @@ void count_host(const Peers& peers, const HostRecord& host, ForwarderStatus& sta
   ++status.hosts;
   const bool takes_claims = peers.takes_only_claims(*peers.find(host.node.id));
   if (closed != 0 && !takes_claims) status.shut_hosts.push_back(host.node.id);
+  const uint64_t failing =
+      takes_claims ? marked_in(peers.find(host.node.id)->closed, open | closed) & closed : 0;
+  if (failing != 0) status.failing_claims.emplace_back(host.node.id, failing);
   status.hosts_accepting += open != 0 || takes_claims ? 1 : 0;
   if (closed != 0) status.closed_hosts.emplace_back(host.node.id, closed);
 }

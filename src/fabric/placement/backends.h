@@ -33,7 +33,7 @@ class Backends {
     }
     note_who_is_alone(backends);
     closed_ = 0;
-    takes_claims_ = false;
+    served_ = taking_claims_ = 0;
     for (ServiceId service = 0; service < kMaxServices; ++service) note_shares(service, backends);
   }
 
@@ -87,8 +87,10 @@ class Backends {
   size_t count() const { return spells_.size(); }
   // A bit for each service whose backends here all take no new connections.
   uint64_t closed() const { return closed_; }
-  // A backend is well, and has the weight 0.
-  bool takes_claims() const { return takes_claims_; }
+  // Likewise for each that has a backend here.
+  uint64_t served() const { return served_; }
+  // Likewise for each with a backend that is well, and has the weight 0.
+  uint64_t taking_claims() const { return taking_claims_; }
 
  private:
   struct Share {
@@ -112,10 +114,11 @@ class Backends {
       const LocalBackend& backend = backends[position];
       if (backend.service != service) continue;
       has_any = true;
+      served_ |= uint64_t{1} << service;
       if (backend.is_former) continue;
       const auto index = static_cast<uint16_t>(position);
       if (!last_open || spells_[index].open_until() >= spells_[*last_open].open_until()) last_open = index;
-      takes_claims_ |= backend.accepting && backend.weight == 0;
+      if (backend.accepting && backend.weight == 0) taking_claims_ |= uint64_t{1} << service;
       if (!backend.accepting || backend.weight == 0) continue;
       shares.push_back({(shares.empty() ? 0 : shares.back().end) + backend.weight, index});
     }
@@ -166,7 +169,8 @@ class Backends {
   std::array<std::vector<Endpoint>, kMaxServices> targets_;
   std::set<ServicePort> targeted_;
   uint64_t closed_ = 0;
-  bool takes_claims_ = false;
+  uint64_t served_ = 0;
+  uint64_t taking_claims_ = 0;
 };
 
 }  // namespace ff
