@@ -297,6 +297,15 @@ TEST_F(LiveServicesTest, ACopyThatMayBeOutOfDateEndsNothing) {
   EXPECT_FALSE(was_ended(flow));
 }
 
+TEST_F(LiveServicesTest, AProposalBringsNoEarlierTimeoutBack) {
+  read({1}, first_, {.version = EtcdRevision{20}, .is_applied = true, .former_udp_timeout = 2s});
+  EXPECT_TRUE(of(1).may_have_older_sessions());
+  fabric_.run_for(3s + kLinger + kMargin);
+  read({1}, first_,
+       {.version = EtcdRevision{21}, .is_applied = true, .proposed = narrower_, .former_udp_timeout = 2s});
+  EXPECT_FALSE(of(1).may_have_older_sessions());
+}
+
 TEST_F(LiveServicesTest, AShorterTimeoutWaitsForHostsThatMayHaveMissedIt) {
   read({1}, first_, {.version = EtcdRevision{20}, .is_applied = true, .former_udp_timeout = 2s});
   fabric_.run_for(2s + kLinger);

@@ -71,6 +71,21 @@ struct Earlier {
   std::map<std::string, ServiceTerms> terms;
 };
 
+// Of the services whose UDP flows may get a shorter one, at once or when another service takes their ports.
+Duration longest_lost_timeout(const Earlier& earlier, const std::vector<Service>& next) {
+  Duration longest{};
+  for (const auto& [name, terms] : earlier.terms) {
+    const Duration timeout = udp_timeout_in(terms).value_or(kSpan);
+    const auto was = std::ranges::find(earlier.services, name, &Service::name);
+    const bool is_kept = was != earlier.services.end() && !was->addresses.empty() &&
+                         std::ranges::any_of(next, [&](const Service& one) {
+                           return covers(one, *was) && one.udp_timeout.value_or(kSpan) >= timeout;
+                         });
+    if (!is_kept) longest = std::max(longest, timeout);
+  }
+  return longest;
+}
+
 Earlier earlier_services(const FabricRecord& fabric, const etcd::Entry& record) {
   Earlier earlier{services_in_force(fabric, record)};
   for (const Service& service : earlier.services) {
@@ -375,9 +390,8 @@ class Application {
     }
     const ServiceRecord proposing = record_;
     record_.in_force = std::exchange(record_.proposed, {});
-    for (const auto& [name, terms] : earlier.terms)
-      record_.former_udp_timeout =
-          std::max(record_.former_udp_timeout, udp_timeout_in(terms).value_or(kSpan));
+    record_.former_udp_timeout =
+        std::max(record_.former_udp_timeout, longest_lost_timeout(earlier, record_.in_force.services));
     if (write(txn)) return true;
     record_ = proposing;
     return false;

@@ -26,6 +26,7 @@ class LiveServices {
   void set(const std::vector<Service>& services, const ServiceChange& change) {
     if (services != settings_.services) {
       ++lists_;
+      in_force_at_ = clocks_.awake();
       if (host_.suffer && change.is_applied && change.version != EtcdRevision::kNone)
         host_.suffer(ServiceHarms(settings_.services, services));
     }
@@ -61,10 +62,9 @@ class LiveServices {
     return is_same ? next : std::nullopt;
   }
   // A host that has missed a change goes by the earlier timeouts, and sends errors for so long.
-  bool timeouts_are_agreed() const {
-    return change().former_udp_timeout == Duration{} ||
-           clocks_.awake() - set_at_ > change().former_udp_timeout + kLinger + kMargin;
-  }
+  bool timeouts_are_agreed() const { return has_outlasted_former_timeout(set_at_); }
+  // A client here may still go by an earlier one. A mere proposal changes nothing in that.
+  bool may_have_older_sessions() const { return !has_outlasted_former_timeout(in_force_at_); }
 
   // If the proposal came into force.
   bool would_end(const Flow& flow) const { return harms_ && harms_->to_flow(flow, host_.redirects); }
@@ -93,6 +93,10 @@ class LiveServices {
 
  private:
   const ServiceChange& change() const { return settings_.service_change; }
+  bool has_outlasted_former_timeout(Time since) const {
+    return change().former_udp_timeout == Duration{} ||
+           clocks_.awake() - since > change().former_udp_timeout + kLinger + kMargin;
+  }
   void review() {
     in_force_ = ServiceIndex(settings_.services);
     proposed_ = ServiceIndex(change().proposed);
@@ -118,6 +122,7 @@ class LiveServices {
   std::vector<Duration> graces_;
   uint32_t lists_ = 0;
   Time set_at_{};
+  Time in_force_at_ = clocks_.awake();
   bool may_end_connections_ = false;  // The proposal may, without the operator's consent.
   std::optional<std::string> objection_;
   EtcdRevision network_ = EtcdRevision::kNone;

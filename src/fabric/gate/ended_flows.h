@@ -72,7 +72,7 @@ class EndedFlows {
   // A session may have begun under an earlier and longer one.
   std::optional<Duration> timeout_of(const Hold& hold) const {
     const std::optional<Duration> timeout = udp_timeout_of(node_.settings.services, hold.flow);
-    if (!timeout || node_.services.timeouts_are_agreed()) return timeout;
+    if (!timeout || !node_.services.may_have_older_sessions()) return timeout;
     return std::max(*timeout, node_.settings.service_change.former_udp_timeout);
   }
 
