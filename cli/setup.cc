@@ -2,6 +2,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "commands.h"
 #include "control/config/key_file.h"
 #include "control/operate/admin_client.h"
@@ -10,6 +12,7 @@
 #include "control/registry/rebuild.h"
 #include "control/services/node_services.h"
 #include "control/services/token_names.h"
+#include "io/descriptor.h"
 #include "operator_session.h"
 
 namespace ff::cli {
@@ -170,9 +173,13 @@ void check_files(const std::vector<std::string>& paths) {
   if (!valid) throw CLI::RuntimeError(kBadInput);
 }
 
-void reload_node(const std::string& path) {
+void reload_node(const std::string& path, pid_t process) {
   const Config config = read_config(path, ServiceNames::kAny);
-  if (!config.admin) throw InputError(path + ": node.admin is not set; send the node SIGHUP instead");
+  if (!config.admin) {
+    if (process == 0) throw InputError(path + ": node.admin is not set; send the node SIGHUP instead");
+    checked(kill(process, SIGHUP), "cannot signal the node");
+    return fmt::print("node.admin is not set, so only the node's log says whether it has reloaded.\n");
+  }
   AdminClient(config).reload(reachable_admin(*config.admin, config.node.address));
   fmt::print("The node has reloaded {}.\n", path);
 }
@@ -187,7 +194,10 @@ void add_config(CLI::App& app) {
   CLI::App* reload =
       config->add_subcommand("reload", "Make a running node read its file again, and say if it refuses");
   default_to_own_file(*reload->add_option("FILE,-c,--config", *path, "The node's file"));
-  reload->callback([path] { reload_node(*path); });
+  const auto process = std::make_shared<pid_t>();
+  reload->add_option("--pid", *process, "The node's process, which gets SIGHUP if it has no admin port")
+      ->check(CLI::PositiveNumber);
+  reload->callback([path, process] { reload_node(*path, *process); });
 }
 
 void add_key(CLI::App& app) {

@@ -288,6 +288,20 @@ TEST(KeptServices, AreNotGivenUpForOlderOnes) {
   EXPECT_FALSE(load_config(text, folder / "node.toml").settings.service_change.is_applied);
 }
 
+TEST(KeptServices, OutliveAForwardersReboot) {
+  const Scratch folder;
+  for (const char* name : {"run", "disk"}) std::filesystem::create_directory(folder / name);
+  const std::string text =
+      replaced(forwarder_file({"http://127.0.0.1:1"}, 0), "[routing]", "state_dir = 'run'\n[routing]");
+  setenv("STATE_DIRECTORY", (folder / "disk").c_str(), 1);  // NOLINT(concurrency-mt-unsafe): no thread runs.
+  const Config config = load_config(text, folder / "node.toml");
+  ServiceReader(config, false)
+      .take({"key", encode(ServiceRecord{.in_force = services_named({"game", "chat"})}), EtcdRevision{20}});
+  std::filesystem::remove_all(folder / "run");
+  EXPECT_EQ(load_config(text, folder / "node.toml").settings.services.size(), 2);
+  unsetenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+}
+
 TEST(WholeHostsDrain, EndsWithAnUndrainOfTheLastRelease) {
   const std::string left = encode(Overrides{{kWholeHost, {.draining = true}}});
   EXPECT_THAT(decode_overrides({"key", left, EtcdRevision{1}}), testing::IsEmpty());

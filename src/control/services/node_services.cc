@@ -18,25 +18,39 @@ std::filesystem::path copy_path(const Config& config) {
          fmt::format("services-{}-{}", config.sites[config.node.site], config.forwarder_number);
 }
 
+// A reboot empties a forwarder's state folder, though its players' connections go on. So it keeps a second
+// copy in the folder that systemd gives it on a disk.
+std::optional<std::filesystem::path> lasting_copy_path(const Config& config) {
+  const char* folder = secure_getenv("STATE_DIRECTORY");
+  if (config.role == Role::kAgent || folder == nullptr) return std::nullopt;
+  return folder / copy_path(config).filename();
+}
+
 // The folder may have been another fabric's.
 std::string copy_heading(const Config& config) {
   return fmt::format("{} {}\n", seed_fingerprint(config.settings.keys), config.etcd.prefix);
 }
 
 // After the heading come the entry's revision, a space and its value. It is absent if there is no copy.
-etcd::Entry kept_entry(const Config& config) {
+etcd::Entry entry_in(const std::filesystem::path& path, const Config& config) {
   try {
-    const std::string text = read_small_file(latest_of(copy_path(config)));
+    const std::string text = read_small_file(latest_of(path));
     const std::string heading = copy_heading(config);
     if (!text.starts_with(heading)) return {};
     const std::pair<std::string, std::string> parts =
         absl::StrSplit(text.substr(heading.size()), absl::MaxSplits(' ', 1));
     uint64_t revision = 0;
     if (!absl::SimpleAtoi(parts.first, &revision)) return {};
-    return {copy_path(config), parts.second, EtcdRevision{revision}};
+    return {path, parts.second, EtcdRevision{revision}};
   } catch (const InputError&) {
     return {};
   }
+}
+
+etcd::Entry kept_entry(const Config& config) {
+  const etcd::Entry entry = entry_in(copy_path(config), config);
+  const std::optional<std::filesystem::path> lasting = lasting_copy_path(config);
+  return entry.exists() || !lasting ? entry : entry_in(*lasting, config);
 }
 
 ServiceRecord kept_services(const Config& config) {
@@ -109,20 +123,21 @@ Config load_config(std::string_view text, const std::filesystem::path& path) {
 }
 
 ServiceReader::ServiceReader(const Config& config, bool has_kept_table)
-    : config_(config),
-      oldest_(has_kept_table ? kept_entry(config).modified : EtcdRevision::kNone),
-      copy_(copy_path(config)) {}
+    : config_(config), oldest_(has_kept_table ? kept_entry(config).modified : EtcdRevision::kNone) {
+  copies_.emplace_back(copy_path(config));
+  if (const auto lasting = lasting_copy_path(config)) copies_.emplace_back(*lasting);
+}
 
 std::shared_ptr<const ServiceRecord> ServiceReader::take(const etcd::Entry& entry) {
   // An agent that started with older services would end the flows of the change that it had already made.
-  if (!taken_ && config_.role == Role::kAgent) copy_.keep_room();
+  if (!taken_ && config_.role == Role::kAgent) copies_.front().keep_room();
   if (std::exchange(taken_, entry.modified) == entry.modified) return nullptr;
   if (entry.modified < oldest_) throw Refused("etcd has older services than this node had, which it keeps");
   auto record = std::make_shared<const ServiceRecord>(decode_services(entry));
   if (config_.thread != 0) return record;
-  entry.exists() ? copy_.write(fmt::format("{}{} {}", copy_heading(config_), fmt::underlying(entry.modified),
-                                           entry.value))
-                 : copy_.remove();
+  const std::string text =
+      fmt::format("{}{} {}", copy_heading(config_), fmt::underlying(entry.modified), entry.value);
+  for (KeptCopy& copy : copies_) entry.exists() ? copy.write(text) : copy.remove();
   return record;
 }
 

@@ -36,7 +36,7 @@ class ServiceReader {
  private:
   const Config& config_;
   const EtcdRevision oldest_;
-  KeptCopy copy_;
+  std::vector<KeptCopy> copies_;
   std::optional<EtcdRevision> taken_;
 };
 
