@@ -15,6 +15,8 @@ install(FILES packaging/flowfabric.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} PATTERN known-issues EXCLUDE)
 install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
+install(CODE "set(doc_dir ${CMAKE_INSTALL_DOCDIR})\nset(shared_dir ${shared_dir})")
+install(SCRIPT cmake/installed_links.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

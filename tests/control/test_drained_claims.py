@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -79,7 +80,12 @@ def test_only_its_own_servers_get_claims(files: Fabric, monkeypatch: pytest.Monk
     assert fabric.play(5000)[0] == "east"
     token = flowfabric("key", "token", "--claim", fabric.folder / "fabric.key").strip()
     example = [MATCHMAKER, token, str(free), str(free), *[fabric.url(EAST, "")] * 20, fabric.url(WEST, "")]
-    assert subprocess.check_output(example, text=True) == f"{fabric.url(WEST, '')} {free}\n"
+    with socket.socket() as lost_host:
+        lost_host.bind(("127.0.0.1", 0))
+        example += ["http://{}:{}".format(*lost_host.getsockname())] * 20
+        host, port, owner = subprocess.check_output(example, text=True).split()
+    assert (host, port) == (fabric.url(WEST, ""), str(free))
+    assert fabric.post(WEST, f"/claim?ports={port}&owner={owner}", "--claim") == 200
     fabric.run("backend", "undrain", what)
     claim_any(fabric, "new")
 

@@ -73,7 +73,8 @@ def test_players_reach_the_server_that_claimed_their_port(tmp_path: Path) -> Non
         token = subprocess.check_output([PROGRAM, "key", "token", "--claim", key], text=True).strip()
         matchmaker = HERE.parents[1] / "packaging/examples/matchmaker.py"
         agent = lab.backend(3, 0)["admin"]
-        assert lab.run("router", sys.executable, matchmaker, token, 7000, 7000, agent) == f"{agent} 7000\n"
+        placed = lab.run("router", sys.executable, matchmaker, token, 7000, 7000, agent)
+        assert placed.startswith(f"{agent} 7000 match-")
         assert join()[1] == {(3, 0)}
         lab.do("site_down", site=3)
         for player in first_match:

@@ -51,6 +51,14 @@ def test_the_files_that_the_manual_names_are_there(shared):
         assert (shared / name).is_file()
 
 
+def test_the_manuals_links_lead_to_installed_files(root: Path) -> None:
+    manual = root / "usr/share/doc/flowfabric"
+    assert "examples/matchmaker.py)" in (manual / "games/claims.md").read_text()
+    for page in manual.rglob("*.md"):
+        for link in re.findall(r"\]\(([^):# ]+)[)#]", page.read_text()):
+            assert (page.parent / link).exists(), f"{page}: {link}"
+
+
 def test_the_nodes_program_holds_no_lab(program, tmp_path):
     assert b"convergence_ms" in program.with_name("flowfabric-lab").read_bytes()
     assert b"convergence_ms" not in program.read_bytes()
