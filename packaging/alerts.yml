@@ -23,7 +23,8 @@ groups:
           summary: The loss of one more site would stop new connections.
 
       - alert: FlowfabricCannotLoseSite
-        expr: max by (site) (flowfabric_can_lose_site) == 0
+        # If the targets have a label `site`, Prometheus renames the metric's own.
+        expr: max by (site) (label_replace(flowfabric_can_lose_site, "site", "$1", "exported_site", "(.+)")) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -50,7 +51,13 @@ groups:
           summary: "{{ $labels.instance }} has no direct path to {{ $value }} nodes; `flowfabric status` names them."
 
       - alert: FlowfabricNodeDown
-        expr: up{job="flowfabric"} == 0 or (flowfabric_ready == 0 and flowfabric_draining == 0)
+        # Discovery drops a dead host once it is retired. Unless it was drained, the alert stays for a day.
+        expr: >-
+          up{job="flowfabric"} == 0 or (flowfabric_ready == 0 and flowfabric_draining == 0)
+          or (last_over_time(up{job="flowfabric"}[1d]) == 0
+            unless on (instance) up{job="flowfabric"}
+            unless on (instance) last_over_time(flowfabric_draining[1d]) == 1
+            unless on (instance) min by (instance) (last_over_time(flowfabric_backend_draining[1d])) == 1)
         for: 2m
         labels: {severity: ticket}
         annotations:

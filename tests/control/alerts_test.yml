@@ -15,6 +15,30 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, site: b}
             exp_annotations: {summary: The fabric cannot lose site b. `flowfabric status` says why.}
+  # The targets have a label `site` too.
+  - interval: 1m
+    input_series:
+      - {series: 'flowfabric_can_lose_site{instance="f", site="a", exported_site="a"}', values: 1x9}
+      - {series: 'flowfabric_can_lose_site{instance="f", site="a", exported_site="b"}', values: 0x9}
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: FlowfabricCannotLoseSite
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: b}
+            exp_annotations: {summary: The fabric cannot lose site b. `flowfabric status` says why.}
+  # Discovery drops three hosts. One had died, one had been drained and stopped, and one had just left.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="flowfabric", instance="dead"}', values: 1 1 0 0 stale}
+      - {series: 'up{job="flowfabric", instance="drained"}', values: 1 1 0 0 stale}
+      - {series: 'flowfabric_backend_draining{job="flowfabric", instance="drained"}', values: 0 1 stale}
+      - {series: 'up{job="flowfabric", instance="left"}', values: 1 1 stale}
+    alert_rule_test:
+      - eval_time: 60m
+        alertname: FlowfabricNodeDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: flowfabric, instance: dead}
+            exp_annotations: {summary: "dead is not serving, and nobody drained it."}
   # Strangers knock throughout. Then the ports run out, a host dies, and newcomers find no server.
   - interval: 1m
     input_series:

@@ -68,8 +68,13 @@ json targets_json(const Config& config, const CopyReport& copy) {
   json targets = json::array();
   const auto add = [&](const auto& record, const auto& name) {
     json admins = json::array();
-    if (const auto admin = admin_seen_from(config.node.site, mirror.admin_of(record), record.node))
-      admins.push_back(admin->to_string());
+    const auto admin = admin_seen_from(config.node.site, mirror.admin_of(record), record.node);
+    // Prometheus would take a loopback address for its own machine's.
+    const bool is_beside_asker =
+        is_loopback(record.node.address.address) ||
+        (record.node.address.address == config.node.address.address && record.node.site == config.node.site &&
+         is_loopback(config.admin.value_or(Endpoint{}).address));
+    if (admin && (is_beside_asker || !is_loopback(admin->address))) admins.push_back(admin->to_string());
     const std::string node = fmt::format("{}/{}", membership->site_record.names[record.node.site], name);
     targets.push_back({{"targets", admins}, {"labels", {{"__meta_flowfabric_node", node}}}});
   };
