@@ -14,10 +14,12 @@ namespace ff {
 namespace {
 
 constexpr Duration kGap = 150ms;
-constexpr Duration kFirstGap = 5ms;
+constexpr Duration kFirstGap = 1ms;  // Of trials that cannot wait. Each later one is four times as long.
+constexpr size_t kAddressesAtOnce = 16;
 constexpr unsigned kMissesInARow = 4;  // An overloaded host drops some.
-constexpr uint16_t kSourcePort = 61007;
-constexpr uint16_t kFilterNumber = 0x800;  // The forwarder's own program has 0.
+// A predecessor of 0.6.0 tests with the port and the filter just below these, and with other maps.
+constexpr uint16_t kSourcePort = 61008;
+constexpr uint16_t kFilterNumber = 0x801;  // The forwarder's own program has 0.
 
 // A firewall may answer the packets, and may well drop an address that nobody can have. The last two bits
 // are never both set, as in a broadcast address.
@@ -33,50 +35,118 @@ bool is_routable(const IpAddress& address) {
   return address.bytes[0] != 0xfe && address.bytes[0] != 0;
 }
 
-}  // namespace
-
-FirewallTest::FirewallTest(std::vector<Service> services, Inheritance& inheritance)
-    : services_(std::move(services)),
-      programs_({ff_bpf_firewall_test, ff_bpf_firewall_test_end}, {}, inheritance) {}
-
-std::optional<NetworkFault> FirewallTest::run(unsigned tun, Time now) {
-  if (now < due_) return fault_;
-  const bool is_first = std::exchange(due_, now + kGap) == Time{};
-  take_turn(tun);
-  // The forwarder is about to announce itself, so the first verdict cannot wait.
-  for (unsigned turn = 0; is_first && turn < kMissesInARow; ++turn) {
-    std::this_thread::sleep_for(kFirstGap);
-    take_turn(tun);
-    if (std::ranges::all_of(families_, [](const Family& family) { return family.misses == 0; })) break;
+FlowsByAddress flows_by_address(const std::vector<Service>& services) {
+  FlowsByAddress flows;
+  for (const Service& service : services) {
+    for (const IpAddress& address : service.addresses)
+      std::ranges::copy(sample_flows(service, address), std::back_inserter(flows[address]));
   }
-  return fault_;
+  return flows;
 }
 
-void FirewallTest::take_turn(unsigned tun) {
-  fault_.reset();
-  for (Family& family : families_) {
-    if (std::optional<NetworkFault> fault = judge(family)) fault_ = std::move(fault);
+}  // namespace
+
+std::string FirewallTest::Trial::complaint() const {
+  return fmt::format("its firewall keeps {} for {} that come by {} from the TUN device",
+                     has_syns ? "TCP segments that follow a SYN (are they `invalid`?)" : "packets",
+                     address.to_string(), way);
+}
+
+FirewallTest::FirewallTest(const std::vector<Service>& services, Inheritance& inheritance)
+    : flows_(flows_by_address(services)),
+      programs_({ff_bpf_firewall_test, ff_bpf_firewall_test_end}, {}, inheritance) {}
+
+void FirewallTest::set_services(const std::vector<Service>& services) {
+  flows_ = flows_by_address(services);
+  std::erase_if(batch_, [&](const Trial& trial) { return !flows_.contains(trial.address); });
+  for (Trial& trial : batch_) trial.flows = flows_.at(trial.address);
+}
+
+std::optional<NetworkFault> FirewallTest::run(unsigned tun, Time now) {
+  if (now >= due_) {
+    if (std::exchange(due_, now + kGap) == Time{}) {
+      fill_batch();
+      try_at_once(batch_, tun);  // The forwarder is about to announce itself.
+    } else {
+      judge(batch_);
+    }
+    fill_batch();
+    send(batch_, tun);
   }
-  if (!has_tc_filter(tun, TcHook::kEgress, kFilterNumber))
-    attach_tc(tun, TcHook::kEgress, programs_.program("noticing"), "the TUN device", kFilterNumber);
-  ++turns_;
-  for (Family& family : families_) family.way = send(family.v4);
+  const auto failed =
+      std::ranges::find_if(batch_, [](const Trial& one) { return one.misses >= kMissesInARow; });
+  if (failed == batch_.end()) return std::nullopt;
+  return NetworkFault{failed->complaint(), false};
+}
+
+std::string FirewallTest::obstacle_to(const std::vector<Service>& proposed, unsigned tun) {
+  FlowsByAddress untried = flows_by_address(proposed);
+  std::erase_if(untried, [&](const auto& one) {
+    const auto known = flows_.find(one.first);
+    return known != flows_.end() && known->second == one.second;
+  });
+  for (auto next = untried.begin(); next != untried.end();) {
+    std::vector<Trial> trials;
+    for (; next != untried.end() && trials.size() < kAddressesAtOnce; ++next)
+      trials.push_back({next->first, next->second});
+    try_at_once(trials, tun);
+    if (!trials.empty()) return trials.front().complaint();
+  }
+  return "";
+}
+
+// An address whose packets are missing stays until they arrive.
+void FirewallTest::fill_batch() {
+  auto next = flows_.upper_bound(last_tried_);
+  for (size_t left = flows_.size(); left > 0 && batch_.size() < kAddressesAtOnce; --left, ++next) {
+    if (next == flows_.end()) next = flows_.begin();
+    last_tried_ = next->first;
+    if (std::ranges::count(batch_, next->first, &Trial::address) == 0)
+      batch_.push_back({next->first, next->second});
+  }
+}
+
+void FirewallTest::try_at_once(std::vector<Trial>& trials, unsigned tun) {
+  for (unsigned turn = 0; turn < kMissesInARow && !trials.empty(); ++turn) {
+    send(trials, tun);
+    std::this_thread::sleep_for(kFirstGap * (1U << (2 * turn)));
+    judge(trials);
+  }
 }
 
 // A firewall may be meant to keep out some of a service's ports, or one protocol. But it is never meant to
 // keep out all, or the rest of a handshake.
-std::optional<NetworkFault> FirewallTest::judge(Family& family) const {
-  const bpf::FirewallArrivals now =
-      programs_.map<uint32_t, bpf::FirewallArrivals>("arrivals_map").at(family.v4 ? 1 : 0);
-  const bpf::FirewallArrivals before = std::exchange(family.arrived, now);
-  const bool has_syns = now.syns != before.syns;
-  const bool passes = now.acks != before.acks || (!has_syns && now.datagrams != before.datagrams);
-  family.misses = passes || family.way.empty() ? 0 : family.misses + 1;
-  if (family.misses < kMissesInARow) return std::nullopt;
-  return NetworkFault{
-      fmt::format("its firewall keeps {} that come by {} from the TUN device",
-                  has_syns ? "TCP segments that follow a SYN (are they `invalid`?)" : "packets", family.way),
-      false};
+void FirewallTest::judge(std::vector<Trial>& trials) const {
+  const auto reached = programs_.map<IpAddress, bpf::FirewallArrivals>("reached_map");
+  for (Trial& trial : trials) {
+    const bpf::FirewallArrivals now = reached.find(trial.address).value_or(trial.before);
+    trial.has_syns = now.syns != trial.before.syns;
+    const bool passes =
+        now.acks != trial.before.acks || (!trial.has_syns && now.datagrams != trial.before.datagrams);
+    trial.misses = passes || trial.way.empty() ? 0 : trial.misses + 1;
+  }
+  std::erase_if(trials, [](const Trial& trial) { return trial.misses == 0; });
+}
+
+void FirewallTest::send(std::vector<Trial>& trials, unsigned tun) {
+  if (!has_tc_filter(tun, TcHook::kEgress, kFilterNumber))
+    attach_tc(tun, TcHook::kEgress, programs_.program("noticing"), "the TUN device", kFilterNumber);
+  ++turns_;
+  const auto reached = programs_.map<IpAddress, bpf::FirewallArrivals>("reached_map");
+  for (const bool v4 : {true, false}) {
+    std::optional<std::string> way;
+    Endpoint source;
+    for (Trial& trial : trials) {
+      if (trial.address.is_v4() != v4) continue;
+      if (!way) way = prepare_sender(trial.address, source);
+      trial.way = *way;
+      if (way->empty()) continue;
+      const std::optional<bpf::FirewallArrivals> counted = reached.find(trial.address);
+      trial.before = counted.value_or(bpf::FirewallArrivals{});
+      if (!counted) reached.put(trial.address, {});
+      for (const Flow& flow : trial.flows) inject(flow, source);
+    }
+  }
 }
 
 // A firewall may keep out private sources, or those of its own public network, so the two take turns.
@@ -92,32 +162,29 @@ std::optional<FirewallTest::Way> FirewallTest::choose_way(bool v4, const IpAddre
   return std::nullopt;
 }
 
-std::string FirewallTest::send(bool v4) {
-  std::vector<Flow> flows = sample_flows(services_, v4);
-  if (flows.empty()) return "";
-  const std::optional<Way> way = choose_way(v4, flows.front().service.address);
+std::string FirewallTest::prepare_sender(const IpAddress& anycast, Endpoint& source) {
+  const std::optional<Way> way = choose_way(anycast.is_v4(), anycast);
   if (!way) return "";
   const std::map<unsigned, Device> devices = list_devices();
   const auto device = devices.find(way->device);
   if (device == devices.end()) return "";
-  const Endpoint source{way->source, kSourcePort};
-  programs_.map<uint32_t, bpf::FirewallTrial>("trials_map")
-      .put(v4 ? 1 : 0, {device->first, device->second.hardware_address, source, secret_});
-
-  std::array<uint8_t, kMaxHeaderBytes> buffer{};
-  const auto inject = [&](Bytes packet) { run_tc_program(programs_.program("injecting"), v4, packet); };
-  for (Flow& flow : flows) {
-    flow.client = source;
-    if (flow.is_tcp()) {
-      inject(build_tcp(buffer, flow, Direction::kToServer,
-                       {.seq = secret_, .flags = tcp::kSyn, .window = UINT16_MAX}));
-      inject(build_tcp(buffer, flow, Direction::kToServer,
-                       {.seq = secret_ + 1, .ack = 1, .flags = tcp::kAck, .window = UINT16_MAX}));
-    } else {
-      inject(build_udp(buffer, flow, Direction::kToServer, {}));
-    }
-  }
+  source = {way->source, kSourcePort};
+  programs_.map<uint32_t, bpf::FirewallTrial>("senders_map")
+      .put(anycast.is_v4() ? 1 : 0, {device->first, device->second.hardware_address, source, secret_});
   return device->second.name;
+}
+
+void FirewallTest::inject(Flow flow, const Endpoint& source) const {
+  std::array<uint8_t, kMaxHeaderBytes> buffer{};
+  const auto put_in = [&](Bytes packet) {
+    run_tc_program(programs_.program("injecting"), source.address.is_v4(), packet);
+  };
+  flow.client = source;
+  if (!flow.is_tcp()) return put_in(build_udp(buffer, flow, Direction::kToServer, {}));
+  put_in(build_tcp(buffer, flow, Direction::kToServer,
+                   {.seq = secret_, .flags = tcp::kSyn, .window = UINT16_MAX}));
+  put_in(build_tcp(buffer, flow, Direction::kToServer,
+                   {.seq = secret_ + 1, .ack = 1, .flags = tcp::kAck, .window = UINT16_MAX}));
 }
 
 }  // namespace ff

@@ -8,6 +8,7 @@
 #include "membership/service_index.h"
 
 extern "C" const uint8_t ff_bpf_host[], ff_bpf_host_end[];
+#include "host/former_device.h"
 
 namespace ff {
 namespace {
@@ -169,12 +170,14 @@ void HostHooks::list_own_addresses(bool v4, const WayOut& family,
 }
 
 void HostHooks::remove(const Config& config) {
-  DeviceHooks::remove(config.agent.servers.interface);
+  const std::string device = former_device(config).value_or(config.agent.servers.interface);
+  DeviceHooks::remove(device);
   SourceRules::remove();
   Untracking().remove();
   Netlink netlink;
   for (const bool v4 : {true, false}) GatewayDetour(v4).lift(netlink, {});
-  netlink.remove_device(config.agent.servers.interface);  // Its addresses and routes go with it.
+  // Its addresses and routes go with it.
+  for (const std::string& name : {device, config.agent.servers.interface}) netlink.remove_device(name);
 }
 
 }  // namespace ff

@@ -117,15 +117,21 @@ std::string RoutesToTun::set_services(const MachineServices& services) {
   }
 }
 
+std::vector<Flow> sample_flows(const Service& service, const IpAddress& address) {
+  std::vector<Flow> flows;
+  for (const Protocol protocol : service.protocols) {
+    for (const uint16_t port : std::set{service.ports.front().first, service.ports.back().last})
+      flows.push_back({.service = {address, port}, .protocol = protocol});
+  }
+  return flows;
+}
+
 std::vector<Flow> sample_flows(const std::vector<Service>& services, bool v4) {
   std::vector<Flow> flows;
   for (const Service& service : services) {
     const auto address = std::ranges::find(service.addresses, v4, &IpAddress::is_v4);
-    if (address == service.addresses.end()) continue;
-    for (const Protocol protocol : service.protocols) {
-      for (const uint16_t port : std::set{service.ports.front().first, service.ports.back().last})
-        flows.push_back({.service = {*address, port}, .protocol = protocol});
-    }
+    if (address != service.addresses.end())
+      std::ranges::copy(sample_flows(service, *address), std::back_inserter(flows));
   }
   return flows;
 }

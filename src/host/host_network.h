@@ -66,5 +66,6 @@ class RoutesToTun {
 
 // For test packets: both ends of each service's ports, with each of its protocols. They have no client.
 std::vector<Flow> sample_flows(const std::vector<Service>& services, bool v4);
+std::vector<Flow> sample_flows(const Service& service, const IpAddress& address);
 
 }  // namespace ff

@@ -8,12 +8,13 @@ import threading
 import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from ipaddress import ip_address
 from pathlib import Path
 from socket import AF_INET, AF_INET6, SO_REUSEADDR, SOCK_DGRAM, SOL_SOCKET, socket
 
 import pytest
 from harness import HERE, PROGRAM, SMALLEST_TOPOLOGY, TUN, BgpLab, Lab, read_greeting, wait_until
-from one_host import HOST, assert_both_hear, exchange, one_host_lab, restart_agent
+from one_host import FORWARDER, HOST, assert_both_hear, exchange, firewall, one_host_lab, restart_agent
 
 CHAT_PORT = 7100
 LOST_SITE = 2
@@ -235,3 +236,31 @@ def test_a_drain_waits_for_the_players_of_a_port_that_has_moved_to_its_service(t
         wait_until(lambda: name in command(lab, "backend", "list").stdout, "it is registered")
         said = lab.run(HOST, PROGRAM, "backend", "drain", name, "--force", "--json", "-c", host["config"])
         assert json.loads(said)["left"] == 1
+
+
+def test_each_address_must_pass_the_forwarders_firewalls(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path) as lab:
+        game = service("game", [lab.vips[AF_INET]], 7000)
+        second = str(ip_address(lab.vips[AF_INET]) + 1)
+        chat = service("chat", [second], CHAT_PORT)
+        forwarder = lab.info["forwarders"][0]
+        apply(lab, game, "--force")
+        with firewall(lab, FORWARDER, "forward", f"ip daddr {second} drop; meta nfproto ipv6 drop"):
+            assert_refused(lab, game + chat, f"its firewall keeps packets for {second}")
+            assert_refused(lab, game + service("chat", [lab.vips[AF_INET6]], CHAT_PORT), "its firewall keeps")
+            assert lab.status(forwarder)["fault"] == ""
+        apply(lab, game + chat)
+        with firewall(lab, FORWARDER, "forward", f"ip daddr {second} drop"):
+            wait_until(lambda: second in lab.status(forwarder)["fault"], "the forwarder has a fault")
+        wait_until(lambda: lab.status(forwarder)["fault"] == "", "the fault has gone")
+
+
+def test_an_agent_with_a_new_interface_removes_the_old_one(tmp_path: Path) -> None:
+    with one_host_lab(tmp_path) as lab, lab.connect(AF_INET) as player:
+        read_greeting(player)
+        config = Path(lab.backend(1, 0)["config"])
+        config.write_text(config.read_text().replace(TUN, "renamed0"))
+        lab.do("agent_restart", site=1, backend=0, restart_after_ms=0)
+        wait_until(lambda: TUN not in lab.run(HOST, "ip", "link"), "the old device has gone")
+        lab.wait_for_agent(1, 0)
+        exchange(player)

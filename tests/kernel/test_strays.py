@@ -59,11 +59,11 @@ def test_syns_from_the_source_of_a_forwarders_own_trials_do_not_count_as_those(l
     for own in (forwarder["address"], lab.vips[AF_INET]):
         network, last = own.rsplit(".", 1)
         sources.append(f"{network}.{int(last) & ~3 | 1 + int(last) % 2}")
-    with firewall(lab, FORWARDER, "forward", f"tcp dport != {ECHO_PORT} drop; tcp sport 61007 counter"):
+    with firewall(lab, FORWARDER, "forward", f"tcp dport != {ECHO_PORT} drop; tcp sport 61008 counter"):
         stopwatch = Stopwatch()
         while stopwatch.running_s < 2:
             for source in sources:
-                send_stray(lab, SOCK_STREAM, (source, 61007), ECHO_PORT)
+                send_stray(lab, SOCK_STREAM, (source, 61008), ECHO_PORT)
             rest(0.02)
         wait_until(lambda: "packets 0 " not in shell(lab, FORWARDER, "nft list table inet wall"), "a stray")
     assert not any("its firewall keeps" in log.read_text() for log in lab.folder.rglob("*.log"))
