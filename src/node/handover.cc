@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/auxv.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
@@ -51,6 +52,10 @@ std::string describe(const LinkConfig& link) {
 
 constexpr const char* kServiceAddresses = "service.addresses";  // Empty if they are applied, and may change.
 
+constexpr const char* kUnit = "unit";
+
+std::string own_cgroups() { return read_small_file("/proc/self/cgroup"); }
+
 // What the descriptors, the table and the registration rest on, by its key in the node's file.
 std::map<std::string, std::string> terms_of(const Config& config) {
   std::string addresses;
@@ -72,6 +77,10 @@ std::map<std::string, std::string> terms_of(const Config& config) {
 }
 
 void check_fit(const Config& config, Welcome& welcome) {
+  // systemd takes no main process from outside the unit, and would kill the routes' keeper, which is inside.
+  if (welcome.terms.contains(kUnit) && welcome.terms[kUnit] != own_cgroups())
+    throw InputError(
+        "--take-over: the running node belongs to a systemd unit; run `flowfabric handover` instead");
   for (const auto& [key, value] : terms_of(config)) {
     if (welcome.terms[key] == value) continue;
     if (key == kServiceAddresses && (value.empty() || welcome.terms[key].empty())) continue;
@@ -224,6 +233,8 @@ void Succession::welcome(const Config& config, Stranger stranger, const Parcel& 
   }
   if (caller_) throw std::runtime_error("another handover is under way");
   welcome = {sign(config, "predecessor", credentials.nonce), estate_.id(), terms_of(config)};
+  if (secure_getenv("NOTIFY_SOCKET") != nullptr && !config.is_supervised)
+    welcome.terms[kUnit] = own_cgroups();
   std::vector<int> descriptors;
   for (const auto& [name, descriptor] : inheritance_.all()) {
     welcome.descriptor_names.push_back(name);
@@ -233,6 +244,7 @@ void Succession::welcome(const Config& config, Stranger stranger, const Parcel& 
   stranger.line.send(archive.saved(), descriptors);
   caller_ = std::move(stranger.line);
   welcomed_with_ = config;
+  control_.tell_handovers(&HandoverWatch::note_call);
   give_up_at_ = now + kStartPatience;
 }
 
@@ -304,8 +316,10 @@ void start_successor(ControlPlane& control) {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) < 0)
     return spdlog::error("cannot start a successor: {}", std::generic_category().message(errno));
   const Descriptor report(ends[1]);
-  control.tell_handovers(
-      [own = std::make_shared<Descriptor>(ends[0])](HandoverWatch& watch) { watch.follow(std::move(*own)); });
+  struct stat about{};
+  fstat(report.get(), &about);
+  control.tell_handovers([own = std::make_shared<Descriptor>(ends[0]), inode = about.st_ino](
+                             HandoverWatch& watch) { watch.follow(std::move(*own), inode); });
   start_node(control.config(), {"--take-over", "--leave-parent", "--report"}, &report);
 }
 

@@ -1,6 +1,7 @@
 // The two processes of a fabric. Each call takes over the process's signals, and throws if it cannot go on.
 #pragma once
 
+#include "control/admin/handover_watch.h"
 #include "control/config/config.h"
 
 namespace ff {
@@ -14,8 +15,6 @@ void defer_signals();
 // The process goes on as a child of the supervisor. Call it before any thread is started.
 void leave_parent();
 
-// A successor that a node has started tells it there why it has failed.
-constexpr int kReportDescriptor = 3;
 void report_failure(std::string_view why, int to = kReportDescriptor);
 
 // On SIGTERM it withdraws its route, and returns when its players have moved.

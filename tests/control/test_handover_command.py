@@ -111,3 +111,27 @@ def test_it_starts_the_program_that_is_installed_though_the_old_one_was_moved_as
 def test_it_advises_no_restart_that_would_end_a_hosts_players(fabric: Fabric) -> None:
     fabric.edit("west-agent", fabric.config("west-agent")["agent"]["state_dir"], "moved-state")
     assert "a drain of the host" in hand_over(fabric, "west-agent", status=1)
+
+
+def test_one_that_freezes_before_it_calls_is_killed(fabric: Fabric, installed: Path) -> None:
+    node = NODES[0]
+    install(installed, "sh -c 'kill -STOP $$' &")
+    assert "did not call in time" in hand_over(fabric, node, status=1)
+    install(installed, None)
+    hand_over(fabric, node)
+
+
+def test_a_units_node_is_not_taken_over_from_outside(fabric: Fabric) -> None:
+    node = NODES[0]
+    command = [PROGRAM, "forwarder", "--config", fabric.file(node)]
+    fabric.kill(node)
+    fabric.spawn(node, ["env", f"NOTIFY_SOCKET={fabric.folder}/notify"], command)
+    eventually(lambda: fabric.status(node)["ready"])
+    shown = fabric.folder / "cgroup"
+    shown.write_text("0::/user.slice\n")
+    outside = ["unshare", "--mount", "sh", "-c", f'mount --bind {shown} /proc/$$/cgroup && exec "$@"', "sh"]
+    done = subprocess.run(
+        [*outside, *command, "--take-over"], capture_output=True, text=True, timeout=60, check=False
+    )
+    assert (done.returncode, "run `flowfabric handover`" in done.stderr) == (2, True)
+    assert process_of(fabric, node) == fabric.processes[node].pid
