@@ -598,7 +598,7 @@ Entries from before 0.5.0 use these names:
 - [A successor with a mistyped uplink reset its host's players](bugs/successor-with-another-uplink.md) (0.5.1)
 - [Any local user could keep a node from handing over](bugs/taken-handover-socket.md) (0.5.1)
 - [A refusal just after a claim's 200 did not come again](bugs/refusal-after-a-claim-in-a-handover.md) (0.5.1)
-- [A frozen successor kept an agent from restarting](bugs/frozen-successor.md) (0.5.1)
+- [A successor that froze at once blocked every later handover](bugs/frozen-successor.md) (0.6.1)
 - [A handover on a full disk reset a container's players](bugs/handover-on-a-full-disk.md) (0.5.1)
 - [The upgrade ended a masquerading port's players](bugs/masqueraded-in-an-upgrade.md) (0.5.1)
 - [`flowfabric claim` failed just after a handover](bugs/command-in-a-handover.md) (0.5.1)
@@ -821,6 +821,16 @@ Entries from before 0.5.0 use these names:
 - [Another user could take an absent node's admin port](bugs/admin-port-strangers.md) (0.3.0)
 - [`certificates` never renewed the authority, and claims could fill etcd](bugs/authority-never-renewed.md) (0.3.0)
 - [A container could read the key from the handover socket](bugs/handover-strangers.md) (0.3.0)
+- [`--take-over` by hand broke the node's systemd unit](bugs/take-over-beside-a-unit.md) (0.6.1)
+- [A successor that froze at once blocked every later handover](bugs/frozen-successor.md) (0.6.1)
+- [The old TUN device stayed after a change of `servers.interface`](bugs/former-tun-device.md) (0.6.1)
+- [A forwarder announced an address that its firewall dropped](bugs/firewall-drops-one-address.md) (0.6.1)
+- [Four faults with a real Prometheus](bugs/prometheus-in-the-field.md) (0.6.1)
+- [The example matchmaker hid its owner and crashed, and the package had broken links](bugs/example-matchmaker.md) (0.6.1)
+- [`systemctl reload` succeeded though the node had refused](bugs/reload-hid-a-refusal.md) (0.6.1)
+- [Forwarders that rebooted without etcd announced no applied address](bugs/applied-address-after-reboots.md) (0.6.1)
+- [UDP flows that had timed out held up an apply and a drain](bugs/timed-out-flows-held-up-an-apply.md) (0.6.1)
+- [A drain and the metric counted on failing backends of weight 0](bugs/failing-backends-of-weight-0.md) (0.6.1)
 - [Refusals amplified a flood 7.6 times](bugs/answers-to-forged-packets.md) (0.5.1)
 - [A usual list of blocks gave every forwarder a false fault](bugs/blocked-trials.md) (0.5.1)
 - [An agent that restarted without etcd forgot the blocks](bugs/blocks-without-etcd.md) (0.5.1)
