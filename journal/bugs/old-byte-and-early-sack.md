@@ -19,8 +19,9 @@ unless the homes are probing that host's clients anyway, or the ACK came before 
 **What failed.** Ignoring every single ACK without a quorum made resets late in nine tests, since the homes' probes and a handshake draw such ACKs too.
 Asking only once some client of the site had moved would have nudged a host's idle clients after every short gap.
 
-**Cost.** In the test of young moves, 4 FINs of 30,000 connections are late where none was, and with busy forwarders 7 writes where the test allowed 5.
+**Cost.** In the twin of `experiments/young_moves.toml` at a scale of 0.002, seeds 9101 and 9102, 2 of 86,331 that moved are late, both FINs, where none was.
+That is with [the new way to shut a window](forged-windows.md), and as many as with only the SACK switched off. In the test of young moves, 4 FINs of 30,000 connections are late where none was, and with busy forwarders 7 writes where the test allowed 5.
 Of 3,000 far clients that lose a write and their FIN, 335 are late where under 40 were. A canary now uses its client's one answer in 500 ms.
 
-**Tests.** `CanariesTest.*`, which checks each question's numbers, and `Decision.AnIsolatedSiteLeavesAloneAClientThatMayOnlyHaveAnsweredItsHost`.
+**Tests.** `FarEnds.*`, `CanariesTest.*`, which checks each question's numbers, and `Decision.AnIsolatedSiteLeavesAloneAClientThatMayOnlyHaveAnsweredItsHost`.
 The testers' scripts pass, the first also with Debian's Linux 5.10 as the NAT.

@@ -26,16 +26,12 @@ constexpr Duration kFencingMemory = 600s;
 
 void Safety::check_packet(const Packet& packet) const {
   if (!history_.made_by_fabric(packet.bytes)) return;
-  const bool control =
-      packet.kind == PacketKind::kIcmpError || (packet.kind == PacketKind::kTcp && packet.payload.empty());
+  const bool control = packet.kind == PacketKind::kIcmpError ||
+                       (packet.kind == PacketKind::kTcp && packet.payload.empty() && !packet.has(tcp::kFin));
   const std::vector<uint8_t>& goodbye = plan_.settings.services.front().udp_goodbye;
   const bool is_goodbye =
       packet.kind == PacketKind::kUdp && !goodbye.empty() && std::ranges::equal(packet.payload, goodbye);
-  // A byte with the SYN's number, or an earlier one, is in no stream. A client that took it for data would
-  // find it wrong.
-  const bool is_question = packet.flags == tcp::kAck && packet.payload.size() == 1 &&
-                           history_.was_server_isn(packet.flow, packet.seq, 1U << 15);
-  if (!(control || is_goodbye || is_question) || !checksums_hold(packet)) {
+  if (!(control || is_goodbye) || !checksums_hold(packet)) {
     throw Violation(Breach::kWrongBytes, fmt::format("nobody sent {}", describe(packet, history_)));
   }
 }

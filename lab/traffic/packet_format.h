@@ -20,8 +20,9 @@ inline constexpr uint8_t kWindowScale = 3;
 inline constexpr uint8_t kSackPermitted = 4;
 inline constexpr uint8_t kSack = 5;
 inline constexpr uint8_t kWindowShift = 7;
+// In the order of a Linux with no timestamps.
 inline constexpr std::array<uint8_t, 12> kSynOptions{
-    kMss, 4, 0, 0, kNop, kWindowScale, 3, kWindowShift, kNop, kNop, kSackPermitted, 2};
+    kMss, 4, 0, 0, kNop, kNop, kSackPermitted, 2, kNop, kWindowScale, 3, kWindowShift};
 inline constexpr size_t kMssAt = 2;
 
 inline uint16_t window_of(const Message& message) {

@@ -1,6 +1,7 @@
 // The builders, compared byte for byte with the oracle's packets.
 #include "packet/build.h"
 
+#include "lab/rules/syn_options.h"
 #include "tests/packet/raw.h"
 #include "tests/property.h"
 
@@ -147,6 +148,37 @@ TEST(DeclineMultipath, BlanksTheOptionOfASynAckAndMendsTheChecksum) {
       EXPECT_EQ(packet, segment(flags, flags == tcp::kAck ? capable : Data(capable.size(), 1)));
     }
   }
+}
+
+Stack stack_with(uint16_t window, uint16_t mss, std::string_view order, uint8_t scale = 7) {
+  std::vector<uint8_t> options{2, 4, static_cast<uint8_t>(mss >> 8), static_cast<uint8_t>(mss)};
+  for (const char option : order) {
+    if (option == 'S') options.insert(options.end(), {1, 1, 4, 2});
+    if (option == 'T') options.insert(options.end(), {1, 1, 8, 10, 0, 0, 0, 1, 0, 0, 0, 0});
+    if (option == 'W') options.insert(options.end(), {1, 3, 3, scale});
+  }
+  std::array<uint8_t, kMaxHeaderBytes> room{};
+  const Flow flow{{IpAddress::v4(0xcb007102), 1}, {IpAddress::v4(0xc6336401), 80}};
+  const Bytes syn = lab::build_syn(room, flow, {.flags = tcp::kSyn, .window = window}, options);
+  return stack_of(parse_packet(syn, Direction::kToServer));
+}
+
+TEST(StackOf, KnowsLinuxBehindRoutersThatLowerTheMss) {
+  for (const uint16_t window : {64'240, 65'535, 32'120, 29'200, 64'800}) {
+    for (const uint16_t mss : {1460, 1452, 1360})
+      EXPECT_EQ(stack_with(window, mss, "STW"), Stack::kLinux) << window;
+  }
+  EXPECT_EQ(stack_with(65'280, 1360, "STW", 8), Stack::kLinux);
+  EXPECT_EQ(stack_with(64'240, 1460, "SW"), Stack::kLinux);
+}
+
+TEST(StackOf, KnowsTheOthers) {
+  for (const std::string_view order : {"WTS", "WS", "WST", "SWT"})  // Apple, Windows, FreeBSD and OpenBSD.
+    EXPECT_EQ(stack_with(65'535, 1460, order), Stack::kOther) << order;
+  for (const auto& [window, mss] : {std::pair{29'184, 1460}, {29'184, 1400}, {28'800, 1440}, {65'408, 8960}})
+    EXPECT_EQ(stack_with(window, mss, "STW"), Stack::kOther) << "gVisor with " << window;
+  for (const std::string_view order : {"", "S", "TW"})
+    EXPECT_EQ(stack_with(64'240, 1460, order), Stack::kUnknown);
 }
 
 }  // namespace

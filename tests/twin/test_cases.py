@@ -70,3 +70,7 @@ def test_mapped_players_wait_for_their_region_and_nobody_is_late_when_they_leave
     assert figures["verdict"] == "held"
     assert figures["connections"]["moved_survived"] >= 200
     assert figures["setup_ms"]["p50"] < 110  # With no map it is 168.
+
+
+def test_a_false_alarm_makes_nobody_late_in_the_loss_that_follows(tmp_path: Path) -> None:
+    demand_deadlines("loss-after-a-false-alarm", tmp_path)

@@ -140,7 +140,8 @@ void GateAdmission::note_admitted(Hold& hold, const msg::Admit& admit, const Pac
   invariant(table_.header().minimums_read && admit.ballot > ballot_floor(node_.clocks),
             "rule 4: an open gate admits only a recent round");
   invariant(node_.now() < table_.header().fenced_at, "rule 10: a host that may be retired admits nothing");
-  if (hold.flow.is_tcp() && !hold.has_seen_syn(packet.seq)) tcp_.handshakes.on_admitted(hold, admit);
+  if (hold.flow.is_tcp() && !hold.has_seen_syn(packet.seq))
+    tcp_.handshakes.on_admitted(hold, admit, stack_of(packet));
   hold.on_admit(packet, to_seconds(node_.now()));
   tcp_.unanswered_syns.on_admitted(hold);
   limits_.on_admitted(hold);

@@ -18,6 +18,15 @@ bool may_have_closed(const Hold& hold, const Packet& packet, Seconds now) {
   return !hold.is_unused() || !hold.is_being_heard(now) || static_cast<int32_t>(packet.seq - hold.isn) > 0;
 }
 
+// A late copy of a closed connection's bytes may answer a SYN cookie, and the server would then read them
+// again. A question draws the same ACK or RST from any other server.
+bool would_reopen(const Hold& hold, const Packet& packet) {
+  const bool is_over = hold.open() ? hold.have_both_closed() : !hold.unconfirmed();
+  return is_over && packet.kind == PacketKind::kTcp && packet.end_seq() != packet.seq &&
+         !packet.has(tcp::kRst) && hold.attempt != Hold::Attempt::kAnswered &&
+         hold.fits_cookie(packet.seq, packet.ack);
+}
+
 void mend_syn_ack(MutableBytes bytes, size_t largest_packet, bool is_for_player) {
   clamp_mss(bytes, largest_packet);
   if (is_for_player) decline_multipath(bytes);
@@ -140,6 +149,7 @@ void GateDelivery::pass(const NodeInfo& from, Hold& hold, const Packet& packet, 
     hold.came_through(from, hides_loss ? hold.client_next : packet.seq);
   tcp_.ways.on_client_packet(from.site);
   tcp_.brake.on_client_packet(hold);
+  if (would_reopen(hold, packet)) return tcp_.ends.prompt_server(hold);
   if (spares_cookie(hold, packet, ends_handshake) || tcp_.shut_windows.keeps_back(hold, packet))
     return node_.counters.add(Counter::kDelivered);
   deliver(hold, packet);
@@ -232,10 +242,8 @@ void GateDelivery::on_server_packet(MutableBytes bytes) {
   const bool is_for_player =
       hold != nullptr || (!packet.has_tuple() && packet.flow.client.address != stranger_);
   (is_for_player ? node_.ports : ports_).send_to_player(packet.flow.client.address, packet.bytes);
-  if (hold != nullptr && hold->keepalives > 0 && is_bare_ack(packet)) {
-    set_tcp_seq(bytes, hold->server_acked - 1);  // See keepalives.cc.
-    node_.ports.send_to_player(packet.flow.client.address, packet.bytes);
-  }
+  if (hold != nullptr && hold->keepalives > 0 && is_bare_ack(packet))
+    tcp_.ends.send_as_keepalive(*hold, packet);
   if (was_open) tcp_.lost_resets.probe_if_ignored(*hold, packet);
   if (packet.is_port_unreachable()) expiry_.on_closed_port(packet.flow, hold);
 }

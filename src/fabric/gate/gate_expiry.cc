@@ -165,7 +165,7 @@ void GateExpiry::tell_if_half_open(const Hold& hold, Seconds now) {
   if (is_so && (!is_half_open_[record] || is_in_doubt)) {
     if (!half_open_notices_.take(node_.now())) return;
     // A server that keeps only a SYN cookie never asks again for an ACK that was lost.
-    if (hold.isns().known) node_.notifier.probe(hold.flow, hold.isns(), Counter::kProbeHalfOpen);
+    if (hold.isns().known) tcp_.ends.probe_client(hold, Counter::kProbeHalfOpen);
   }
   if (is_so != is_half_open_[record]) homes_.announce_half_open(hold, is_so);
   is_half_open_[record] = is_so && !hold.ended(now);
@@ -276,7 +276,7 @@ void GateExpiry::end_vanished(const Flow& flow) {
   if (hold == nullptr || !hold->open() || hold->connecting()) return;
   node_.notifier.reset_unheard(flow, hold->server_next);
   // After a restart that number may be stale. A client that ignores it answers a probe, and is reset then.
-  if (hold->lagging) node_.notifier.probe(flow, hold->isns(), Counter::kProbeKeepalive);
+  if (hold->lagging) tcp_.ends.probe_client(*hold);
   abort(*hold);
 }
 

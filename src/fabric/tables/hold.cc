@@ -86,7 +86,9 @@ bool Hold::in_window(const Packet& packet) const {
   if (state == State::kNone)
     return attempt == Attempt::kTurnedDown && packet.has(tcp::kRst) && packet.seq == client_acked;
   // TCP judges a RST by its sequence number alone, and some firewalls put nothing sensible in its ack.
-  if (packet.has(tcp::kRst)) return between(packet.seq, client_acked, client_next);
+  // A NAT may answer a probe with one that has the ISN, which a long upload comes round to.
+  if (packet.has(tcp::kRst))
+    return between(packet.seq, client_acked, client_next) && (client_is_young || packet.seq != isn);
   return packet.has(tcp::kAck) && fits(packet.seq, packet.ack);
 }
 

@@ -61,7 +61,8 @@ struct Hold {
   uint16_t backend : 10;
   uint16_t server_number : 6;
   State state : 2;
-  SiteId via_site_high : 1;  // See via_site(). A table of up to 16 sites has 0 here.
+  SiteId via_site_high : 1;      // See via_site(). A table of up to 16 sites has 0 here.
+  bool client_is_not_linux : 1;  // By its SYN. Earlier releases leave 0 here.
   uint8_t : 0;
   Attempt attempt : 2;
   // That end's numbers are so near its ISN that a window would reach back beyond it.
@@ -205,16 +206,19 @@ struct Hold {
     if (attempt == Attempt::kAnswered) return {true, attempt_isn, attempt_server_isn};
     return state != State::kNone ? Isns{true, isn, attempt_server_isn} : Isns{};
   }
-  // An old number, which the server answers with an ACK. One near the SYN's would pass for the answer to a
-  // SYN cookie, and a server whose close has passed unseen would open the connection again.
+  // A server with SYN cookies that has closed would open the connection again for such a segment. Its check
+  // sees only the difference of the two numbers, and takes a small error for another MSS.
+  bool fits_cookie(uint32_t seq, uint32_t ack) const {
+    return (ack - attempt_server_isn) - (seq - isn) + kCookiesReach <= 2 * kCookiesReach;
+  }
+  // An old number, which the server answers with an ACK. One that has only answered the SYN may have no
+  // socket yet, and would reset its client for a number that does not fit its cookie.
   Segment question_for_server() const {
-    constexpr uint32_t kCookiesReach = 8;
-    if (is_first_answered())
-      return {.seq = attempt_isn - kCookiesReach, .ack = attempt_server_isn + 1, .flags = tcp::kAck};
-    const bool fits_cookie =
-        lagging && server_acked == attempt_server_isn + 1 && client_acked - isn <= kCookiesReach;
-    return {
-        .seq = fits_cookie ? isn - kCookiesReach : client_acked - 1, .ack = server_acked, .flags = tcp::kAck};
+    constexpr uint32_t kNoFit = 8;
+    if (is_first_answered()) return {attempt_isn - kNoFit, attempt_server_isn + 1, tcp::kAck};
+    const bool would_reopen = fits_cookie(client_acked - 1, server_acked) && (lagging || !is_unused());
+    const uint32_t no_fit = isn + (server_acked - attempt_server_isn - 1) - kNoFit;
+    return {would_reopen ? no_fit : client_acked - 1, server_acked, tcp::kAck};
   }
   bool have_both_closed() const {
     return client_fin && server_fin && client_acked == client_next && server_acked == server_next;
@@ -229,6 +233,8 @@ struct Hold {
   }
 
  private:
+  static constexpr uint32_t kCookiesReach = 3;
+
   bool may_yet_draw_error() const { return is_at_closed_port() && heard_at > udp.last_error_at; }
   void hear_client(Seconds now);
   void hear_udp_client(Seconds now);

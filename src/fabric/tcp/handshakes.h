@@ -1,4 +1,4 @@
-// Times each handshake, since the client takes its first timeout from it: see client_timer.h.
+// Times each handshake of a Linux client, since it takes its first timeout from it: see client_timer.h.
 #pragma once
 
 #include "fabric/tables/hold.h"
@@ -16,8 +16,9 @@ class Handshakes {
   Handshakes(const Knowledge& node, const Ways& ways) : node_(node), ways_(ways) {}
 
   // For the first SYN of a connection.
-  void on_admitted(const Hold& hold, const msg::Admit& admit) {
-    of(hold) = {.hold = hold.id,
+  void on_admitted(Hold& hold, const msg::Admit& admit, Stack stack) {
+    hold.client_is_not_linux = stack == Stack::kOther;
+    of(hold) = {.hold = stack == Stack::kLinux ? hold.id : HoldId::kNone,
                 .admitted_ms = ClientTimer::clock_ms(node_.now()),
                 .votes = ClientTimer::span_of(
                     1ms * static_cast<int64_t>(std::min(admit.waited_ms, to_ms(kAnswerDue))))};

@@ -25,6 +25,8 @@ class Nudger {
   Time tick(bool fresh_view);
 
  private:
+  using GapDate = uint16_t;  // When it began, in beats. It wraps.
+
   // A time in which some connections' packets did not arrive, and how far the search for them has got.
   struct Gap {
     Time began;
@@ -44,6 +46,7 @@ class Nudger {
     uint8_t rounds_left;
     bool agent_was_down;
     uint8_t more_errors;
+    GapDate date;
     std::shared_ptr<const Canaries> canaries;
   };
 
@@ -68,6 +71,9 @@ class Nudger {
   Time search();
   Time ask_canaries();
   void enlist(const Gap& gap, uint32_t record);
+  void enlist_server(const Gap& gap, uint32_t record);
+  bool is_latest(const Nudge& nudge) const { return latest_gaps_[nudge.record] == nudge.date; }
+  void stop_awaiting(const Nudge& nudge, Hold& hold) const { hold.awaited &= !is_latest(nudge); }
   Time first_due(const Gap& gap, const Hold& hold) const;
   Nudge take_first(Queue& queue);
   Time watch_half_open();
@@ -75,7 +81,7 @@ class Nudger {
   bool outlasts_router(const Nudge& nudge, const Hold& hold) const;
   Time serve_lasting();
   bool send_round(const Nudge& nudge, const Hold& hold, bool busy);
-  void ask_for_windows(const Nudge& nudge, const Hold& hold);
+  Time ask_shut_servers();
   bool may_probe(const Nudge& nudge, const Queue& queue) const;
   void spend(size_t packets);
   bool way_is_back(const Hold& hold) const;
@@ -101,6 +107,9 @@ class Nudger {
   Queue quiet_;
   Queue half_open_;
   Queue lasting_;
+  Queue shut_servers_;
+  // For each record whose client is awaited. An earlier gap's nudges must not end the wait for a later one's.
+  std::vector<GapDate> latest_gaps_;
   TokenBucket searches_;
   TokenBucket packets_;
   TokenBucket reserve_;

@@ -25,6 +25,12 @@ void mark(Hold& hold, ClientTimer timer, bool is_guarded) {
   if (timer.is_known()) hold.set_timer(timer);
 }
 
+// The client may be open though its handshake's last ACK has not come.
+Segment bare_ack_of(const Hold& hold) {
+  return hold.open() ? Segment{hold.server_next, hold.client_acked, tcp::kAck}
+                     : Segment{hold.attempt_server_next, hold.attempt_isn + 1, tcp::kAck};
+}
+
 }  // namespace
 
 // The news of it may have waited for a monitor's beat.
@@ -60,8 +66,11 @@ Time ShutWindows::search_silent_sites() {
 void ShutWindows::guard(Hold& hold, Time began, TokenBucket& allowance) {
   lent_.refresh(hold);
   Guard guard{.hold = &hold, .timer = handshakes_.timer_of(hold), .site = hold.via_site(), .began = began};
-  if (guard.window == 0 || guard.timer.is_guarded || hold.server_window_shut || guards_.contains(hold.id))
+  if (guard.timer.window == 0 || guard.timer.is_guarded || hold.server_window_shut ||
+      guards_.contains(hold.id))
     return;
+  // A NAT's RST could end this handshake, and a Fast Open request would then be read twice.
+  if (hold.connecting() && !hold.one_isn) return;
   // A client that seems so far from its site may have delayed its handshake's last ACK, and have a far
   // shorter timeout.
   const bool is_credible = ways_.access(guard.timer, guard.site) <= kLongestAccess;
@@ -112,7 +121,7 @@ bool ShutWindows::follow_segment(const Hold& hold, const Packet& packet) {
     return false;
   }
   // A reply that was overtaken may have opened it again.
-  guard->step < Guard::Step::kShut ? shut(*guard) : ends_.tell_window(hold, 0);
+  guard->step < Guard::Step::kShut ? shut(*guard) : static_cast<void>(tell_window(*guard, true));
   guard->kept.assign(packet.bytes.begin(), packet.bytes.end());
   guard->kept_seq = packet.seq;
   guard->due = from;
@@ -143,7 +152,9 @@ Time ShutWindows::sack_counts_from(const Guard& guard) const {
 void ShutWindows::follow_server(const Hold& hold, const Packet& packet, MutableBytes bytes) {
   Guard* guard = guard_of(hold);
   if (guard == nullptr || packet.kind != PacketKind::kTcp || packet.has(tcp::kSyn | tcp::kRst)) return;
-  guard->window = tcp_window(packet);
+  guard->answer.resize(kMaxBareAckBytes);
+  guard->answer.resize(
+      build_bare_ack(guard->answer, packet, bare_ack_of(hold).seq, Direction::kToClient).size());
   if (guard->step != Guard::Step::kShut) return;
   set_tcp_window(bytes, 0);
   if (guard->kept.empty() && guard->due <= now() + kDelayedAck) guard->due = now();
@@ -201,9 +212,33 @@ bool ShutWindows::step(Guard& guard) {
     step_toward_shutting(guard);
     return true;
   }
-  if (guard.kept.empty() && guard.window != 0) ends_.tell_window(*guard.hold, guard.window);
-  if (step == Guard::Step::kShut) open(guard);
-  return step == Guard::Step::kShut;
+  const bool has_asked = guard.kept.empty() && !tell_window(guard, false);
+  if (step != Guard::Step::kShut) return false;
+  open(guard);
+  if (has_asked) guard.due = now() + kBetweenProbes;  // A server answers one question in 500 ms.
+  return true;
+}
+
+// Only the server's own ACK has its window, and the timestamp without which a client may ignore it (RFC 7323,
+// 3.2). So its last one is repeated, or else it is asked for one, and then this returns false. A server that
+// has only answered the SYN may keep no socket to ask, but its window is still the first.
+bool ShutWindows::tell_window(const Guard& guard, bool is_shut) const {
+  const Hold& hold = *guard.hold;
+  if (!hold.open() && hold.attempt != Hold::Attempt::kAnswered) return true;
+  Segment present = bare_ack_of(hold);
+  const Packet last = parse_packet(guard.answer, Direction::kToClient);
+  if (last.kind == PacketKind::kTcp && last.seq == present.seq && last.ack == present.ack) {
+    std::vector<uint8_t> copy = guard.answer;
+    if (is_shut) set_tcp_window(copy, 0);
+    ends_.send_to_client(hold, copy, Counter::kProbeYoungClient);
+  } else if (hold.open() && !hold.is_unused()) {
+    ends_.prompt_server(hold);
+    return false;
+  } else if (!hold.lagging) {
+    present.window = is_shut ? 0 : guard.timer.window;
+    ends_.send_to_client(hold, present, Counter::kProbeYoungClient);
+  }
+  return true;
 }
 
 // That is as late as can be, since a timeout that finds the window shut resends only one segment.
@@ -228,7 +263,7 @@ void ShutWindows::shut(Guard& guard) {
   guard.shut_at = now();
   guard.due = now() + std::min(guard.timer.estimate().timeout + kTimerError,
                                kOutageAllowed - detour(guard) - 3 * kSlowFabric / 2);
-  ends_.tell_window(*guard.hold, 0);
+  tell_window(guard, true);
 }
 
 // The server's packets are no longer changed.

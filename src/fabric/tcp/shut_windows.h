@@ -55,7 +55,6 @@ class ShutWindows {
 
     Hold* hold = nullptr;
     ClientTimer timer{};
-    uint16_t window = timer.window;  // The server's last.
     Step step = Step::kCut;
     SiteId site = 0;              // Where its client was before the gap.
     bool is_gap_certain = false;  // A site that has only fallen silent may be idle, or have stalled.
@@ -63,7 +62,8 @@ class ShutWindows {
     Time due;                     // Of the next step.
     Time shut_at{};
     uint32_t kept_seq = 0;
-    std::vector<uint8_t> kept;  // A segment beyond a hole.
+    std::vector<uint8_t> kept;    // A segment beyond a hole.
+    std::vector<uint8_t> answer;  // The server's last packet as a bare ACK, with its true window.
   };
 
   Time now() const { return node_.now(); }
@@ -87,6 +87,7 @@ class ShutWindows {
   bool waits_for_the_way(const Guard& guard) const;
   bool step(Guard& guard);
   void step_toward_shutting(Guard& guard);
+  bool tell_window(const Guard& guard, bool is_shut) const;
   void shut(Guard& guard);
   void open(Guard& guard);
 

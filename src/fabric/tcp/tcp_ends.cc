@@ -2,9 +2,23 @@
 
 namespace ff {
 
+namespace {
+
+// A NAT that finds a segment invalid answers with a RST whose number is that segment's ack, so a question's
+// ack is old. Linux takes a RST that is a single number behind once it has had a FIN.
+uint32_t old_ack(const Hold& hold) { return hold.client_acked - 2; }
+
+}  // namespace
+
 // An open client's answer has its true numbers, and draws an exact RST from a host that has no socket for it.
 void TcpEnds::probe_client(const Hold& hold, Counter why) const {
-  notifier_.probe(hold.flow, hold.isns(), why);
+  Isns isns = hold.isns();
+  // The number may include a Fast Open SYN's data, and the client would then take a SYN-ACK for its server's.
+  if (hold.attempt == Hold::Attempt::kAnswered && !hold.one_isn)
+    return send_to_client(hold, {isns.server, isns.client, tcp::kAck, UINT16_MAX}, why);
+  // A long upload comes round to its ISN.
+  if (hold.open() && !hold.connecting() && !hold.client_is_young) isns.client = old_ack(hold);
+  notifier_.probe(hold.flow, isns, why);
 }
 
 // TCP heeds only an error that quotes its oldest unacknowledged byte.
@@ -15,21 +29,17 @@ void TcpEnds::nudge(const Hold& hold, Direction direction) const {
       hold.backend, build_unreachable(buffer, hold.flow, direction, Unreachable::kHost, hold.server_acked));
 }
 
-// Its ack is old too. A NAT that finds the segment invalid answers with a RST of that number, and Linux takes
-// one that is a single number behind once it has had a FIN. A BSD client may take the window from it.
 void TcpEnds::ask_client(const Hold& hold, Counter why) const {
-  send_to_client(hold, {hold.server_acked - 1, hold.client_acked - 2, tcp::kAck, hold.timer().window}, why);
+  send_to_client(hold, {hold.server_acked - 1, old_ack(hold), tcp::kAck, hold.timer().window}, why);
 }
 
-// The client may be open though its handshake's last ACK has not come.
-void TcpEnds::tell_window(const Hold& hold, uint16_t window) const {
-  if (hold.open()) {
-    send_to_client(hold, {hold.server_next, hold.client_acked, tcp::kAck, window},
-                   Counter::kProbeYoungClient);
-  } else if (hold.attempt == Hold::Attempt::kAnswered) {
-    send_to_client(hold, {hold.attempt_server_next, hold.attempt_isn + 1, tcp::kAck, window},
-                   Counter::kProbeYoungClient);
-  }
+// The table may be far behind what the client has acknowledged, and a NAT passes no such number.
+void TcpEnds::send_as_keepalive(const Hold& hold, const Packet& answer) const {
+  std::array<uint8_t, kMaxBareAckBytes> buffer;
+  const uint32_t next = hold.lagging || hold.lags_by_one ? answer.seq : hold.server_acked;
+  const size_t size = build_bare_ack(buffer, answer, next - 1, Direction::kToClient).size();
+  set_tcp_ack(MutableBytes(buffer).first(size), old_ack(hold));
+  players_.send_to_player(hold.flow.client.address, Bytes(buffer).first(size));
 }
 
 void TcpEnds::hand_over(const Hold& hold, Bytes segment) const {
@@ -54,10 +64,13 @@ void TcpEnds::send_to_server(const Hold& hold, const Segment& segment) const {
 }
 
 void TcpEnds::send_to_client(const Hold& hold, const Segment& segment, Counter why) const {
-  counters_.add(why);
   std::array<uint8_t, kMaxHeaderBytes> buffer;
-  players_.send_to_player(hold.flow.client.address,
-                          build_tcp(buffer, hold.flow, Direction::kToClient, segment));
+  send_to_client(hold, build_tcp(buffer, hold.flow, Direction::kToClient, segment), why);
+}
+
+void TcpEnds::send_to_client(const Hold& hold, Bytes packet, Counter why) const {
+  counters_.add(why);
+  players_.send_to_player(hold.flow.client.address, packet);
 }
 
 }  // namespace ff
