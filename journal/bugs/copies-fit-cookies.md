@@ -7,6 +7,8 @@ Linux's check sees only the difference between the two numbers, to within three.
 
 **Fix.** Once a connection is over, the gate replaces any bytes that fit by a question, which draws the same ACK or RST from a server without cookies. No question fits, unless the server has only answered the SYN.
 
+A bare FIN still passes. Replacing it too reset a simulated client whose last ACK had been lost.
+
 **Still open to doubt.** If the agent restarts between the close and the copy, and the kernel passed that close, the next agent does not know of it. That takes two stalls of one agent within 500 ms, and was not tried.
 
 **Tests.** `FarEnds.BearSecondCopiesAfterTheyHaveClosed` and `QuestionForServer.NeverFitsTheCookieOfAConnectionThatWasUsed`.

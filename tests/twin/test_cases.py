@@ -74,3 +74,12 @@ def test_mapped_players_wait_for_their_region_and_nobody_is_late_when_they_leave
 
 def test_a_false_alarm_makes_nobody_late_in_the_loss_that_follows(tmp_path: Path) -> None:
     demand_deadlines("loss-after-a-false-alarm", tmp_path)
+
+
+def test_a_client_that_has_rested_is_in_time_behind_a_slow_router(tmp_path: Path) -> None:
+    demand_deadlines("rested-clients", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=MissedDeadlineError)
+def test_known_issue_a_site_may_be_lost_just_after_its_clients_came_back(tmp_path: Path) -> None:
+    demand_deadlines("loss-after-a-flap", tmp_path)

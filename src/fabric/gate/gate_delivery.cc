@@ -22,9 +22,16 @@ bool may_have_closed(const Hold& hold, const Packet& packet, Seconds now) {
 // again. A question draws the same ACK or RST from any other server.
 bool would_reopen(const Hold& hold, const Packet& packet) {
   const bool is_over = hold.open() ? hold.have_both_closed() : !hold.unconfirmed();
-  return is_over && packet.kind == PacketKind::kTcp && packet.end_seq() != packet.seq &&
+  return is_over && packet.kind == PacketKind::kTcp && !packet.payload.empty() &&
          !packet.has(tcp::kRst) && hold.attempt != Hold::Attempt::kAnswered &&
          hold.fits_cookie(packet.seq, packet.ack);
+}
+
+// After a rest its ingress has no route, so the packet comes by a forwarder of our own site. Its client has most
+// likely not moved, and must get help if its own site is lost.
+bool may_hide_its_way(const Knowledge& node, const Hold& hold, const NodeInfo& from) {
+  return from.id != hold.via && from.site == node.self.site && hold.open() &&
+         node.now() + 1s >= Time{hold.heard_at} + kLinger && node.peers.alive(hold.via);
 }
 
 void mend_syn_ack(MutableBytes bytes, size_t largest_packet, bool is_for_player) {
@@ -62,11 +69,12 @@ void GateDelivery::take(const NodeInfo& from, HoldId route, const ComingPackets:
   if (node_.rules.blocks(hold->flow)) return node_.counters.add(Counter::kDropBlocked);
   if (node_.services.have_ids() && turns_away_stranger(*hold, packet)) return;
   const bool was_connecting = hold->connecting();
+  const bool hides_way = may_hide_its_way(node_, *hold, from);
   if (hold->lagging) catch_up_if_opened(*hold, packet, Direction::kToServer);
   const bool belongs = follow_client(from.id, *hold, packet, node_.now());
   if (belongs) {
     guard.offer();
-    pass(from, *hold, packet, was_connecting && hold->flow.is_tcp() && !hold->connecting());
+    pass(from, *hold, packet, was_connecting && hold->flow.is_tcp() && !hold->connecting(), hides_way);
   }
   // A socket that has taken the RST answers with its own. One that has not sends an ACK, which draws an exact
   // RST from a client that has closed (RFC 5961, 3.2).
@@ -143,10 +151,12 @@ bool GateDelivery::turns_away_stranger(const Hold& hold, const Packet& packet) {
   return true;
 }
 
-void GateDelivery::pass(const NodeInfo& from, Hold& hold, const Packet& packet, bool ends_handshake) {
-  const bool hides_loss = tcp_.shut_windows.on_client_packet(hold, packet, from);
+void GateDelivery::pass(const NodeInfo& from, Hold& hold, const Packet& packet, bool ends_handshake,
+                        bool hides_way) {
+  const NodeInfo way = hides_way ? NodeInfo{.id = hold.via, .site = hold.via_site()} : from;
+  const bool hides_loss = tcp_.shut_windows.on_client_packet(hold, packet, way);
   if (packet.kind != PacketKind::kIcmpError)
-    hold.came_through(from, hides_loss ? hold.client_next : packet.seq);
+    hold.came_through(way, hides_loss ? hold.client_next : packet.seq);
   tcp_.ways.on_client_packet(from.site);
   tcp_.brake.on_client_packet(hold);
   if (would_reopen(hold, packet)) return tcp_.ends.prompt_server(hold);

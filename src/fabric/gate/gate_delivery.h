@@ -39,7 +39,7 @@ class GateDelivery {
   // The kernel has passed its handshake's last ACK.
   void open_as_answered(Hold& hold, Time at);
   void catch_up_if_opened(Hold& hold, const Packet& packet, Direction direction);
-  void pass(const NodeInfo& from, Hold& hold, const Packet& packet, bool ends_handshake);
+  void pass(const NodeInfo& from, Hold& hold, const Packet& packet, bool ends_handshake, bool hides_way);
   bool spares_cookie(const Hold& hold, const Packet& packet, bool ends_handshake);
   // False if the reply must not leave.
   bool follow_server(Hold& hold, const Packet& reply);
