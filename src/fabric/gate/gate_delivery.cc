@@ -22,13 +22,12 @@ bool may_have_closed(const Hold& hold, const Packet& packet, Seconds now) {
 // again. A question draws the same ACK or RST from any other server.
 bool would_reopen(const Hold& hold, const Packet& packet) {
   const bool is_over = hold.open() ? hold.have_both_closed() : !hold.unconfirmed();
-  return is_over && packet.kind == PacketKind::kTcp && !packet.payload.empty() &&
-         !packet.has(tcp::kRst) && hold.attempt != Hold::Attempt::kAnswered &&
-         hold.fits_cookie(packet.seq, packet.ack);
+  return is_over && packet.kind == PacketKind::kTcp && !packet.payload.empty() && !packet.has(tcp::kRst) &&
+         hold.attempt != Hold::Attempt::kAnswered && hold.fits_cookie(packet.seq, packet.ack);
 }
 
-// After a rest its ingress has no route, so the packet comes by a forwarder of our own site. Its client has most
-// likely not moved, and must get help if its own site is lost.
+// After a rest its ingress has no route, so the packet comes by a forwarder of our own site. Its client has
+// most likely not moved, and must get help if its own site is lost.
 bool may_hide_its_way(const Knowledge& node, const Hold& hold, const NodeInfo& from) {
   return from.id != hold.via && from.site == node.self.site && hold.open() &&
          node.now() + 1s >= Time{hold.heard_at} + kLinger && node.peers.alive(hold.via);
