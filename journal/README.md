@@ -402,6 +402,12 @@ Entries from before 0.5.0 use these names:
 - [A far exit's death makes TCP late](bugs/far-exits.md) (0.5.1)
 - [Two failed attempts at a nudge that sets no error](bugs/nudge-without-an-error.md) (0.5.1)
 - [The question with an old byte, and the early SACK, harmed connections](bugs/old-byte-and-early-sack.md) (0.6.1)
+- [The shut window harmed other TCPs, and was opened wrongly](bugs/forged-windows.md) (0.6.1)
+- [A second copy, or a question, passed for the answer to a SYN cookie](bugs/copies-fit-cookies.md) (0.6.1)
+- [A Fast Open client took a probe for its SYN-ACK](bugs/probes-with-bad-numbers.md) (0.6.1)
+- [A false alarm just before a loss took the nudges away](bugs/false-alarm-took-nudges.md) (0.6.1)
+- [A server's window update was lost with its exit, or in a short cut](bugs/lost-window-update.md) (0.6.1)
+- [A client that had rested got no help when its site was lost](bugs/rested-clients-way.md) (0.6.1)
 
 ### Resetting a dead host's clients
 
