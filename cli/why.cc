@@ -39,7 +39,8 @@ std::string in_words(const json& row) {
       {"released",
        "its server no longer has that port: the claim was released or lapsed, the server was replaced, or "
        "the service changed"},
-      {"closed_port", "nothing listens at its server's port: the server has crashed or exited"},
+      {"closed_port",
+       "its server's port is closed: the server has crashed or exited, or the host's firewall rejects it"},
       {"server_reset", "its server reset it, or has crashed or exited"},
       {"vanished_client", "the client answered nothing for five minutes"},
       {"table_full", "a table was full"},

@@ -284,6 +284,8 @@ bool GateDelivery::follow_server(Hold& hold, const Packet& reply) {
   if (may_change_isns) tcp_.handshakes.on_syn_ack(hold, reply);
   if (may_change_isns && hold.isns() != before) homes_.announce(hold);
   if (was_open && reply.has(tcp::kRst)) follow_reset(hold, reply);
+  if (!was_open && reply.has(tcp::kRst) && reply.has(tcp::kAck) && hold.attempt == Hold::Attempt::kSent)
+    node_.notifier.note_ended(hold.flow, Counter::kEndedClosedPort);  // It refuses the SYN.
   if (was_open && hold.finished()) homes_.announce_close(hold);
   // Forged SYNs must not fill the kernel's table.
   if (!reply.has(tcp::kSyn) || table_.unconfirmed(hold.flow) < kFewHandshakes + table_.size() / 16)

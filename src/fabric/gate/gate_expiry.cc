@@ -205,7 +205,9 @@ void GateExpiry::count_unsent_error(Hold& hold, Seconds now) {
 void GateExpiry::on_closed_port(const Flow& flow, Hold* hold) {
   closed_ports_.on_error(flow.service, node_.now());
   if (hold == nullptr) return;
-  node_.notifier.note_ended(flow, Counter::kEndedClosedPort);
+  // Such an error ends a TCP connection only in its handshake.
+  if (!flow.is_tcp() || (!hold->open() && hold->attempt == Hold::Attempt::kSent))
+    node_.notifier.note_ended(flow, Counter::kEndedClosedPort);
   end_if_over(*hold);
 }
 
