@@ -827,6 +827,7 @@ Entries from before 0.5.0 use these names:
 - [Another user could take an absent node's admin port](bugs/admin-port-strangers.md) (0.3.0)
 - [`certificates` never renewed the authority, and claims could fill etcd](bugs/authority-never-renewed.md) (0.3.0)
 - [A container could read the key from the handover socket](bugs/handover-strangers.md) (0.3.0)
+- [`why` blamed closed ports wrongly for TCP](bugs/why-and-closed-tcp-ports.md) (0.6.1)
 - [`--take-over` by hand broke the node's systemd unit](bugs/take-over-beside-a-unit.md) (0.6.1)
 - [A successor that froze at once blocked every later handover](bugs/frozen-successor.md) (0.6.1)
 - [The old TUN device stayed after a change of `servers.interface`](bugs/former-tun-device.md) (0.6.1)
