@@ -86,6 +86,16 @@ std::vector<std::string> eavesdrop(Bytes datagram) {
   return lines;
 }
 
+void each_topic(Bytes datagram, absl::FunctionRef<void(NodeId, const Topic&)> visit) {
+  read_messages(datagram, [&]<typename Message>(NodeId from, [[maybe_unused]] const Message& message) {
+    Flow flow{};
+    if constexpr (requires { message.flow; }) flow = message.flow;
+    if constexpr (msg::kIn<Message, msg::mp_list<msg::Admit, msg::Offer>>)
+      flow = parse_packet(message.packet, Direction::kToServer).flow;
+    visit(from, {typeid(Message), flow});
+  });
+}
+
 std::vector<std::vector<uint8_t>> tunnelled_packets(Bytes datagram) {
   std::vector<std::vector<uint8_t>> packets;
   read_messages(datagram, [&]<typename Message>(NodeId /*from*/, const Message& message) {

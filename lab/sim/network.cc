@@ -63,6 +63,8 @@ void Network::send(const NodeInfo& sender, const Endpoint& to, Bytes datagram) {
   if (found == addresses_.end() || (found->second.site != from && !found->second.wide_area)) {
     throw Violation(Breach::kMalfunction, fmt::format("s{} cannot reach {}", from, to.to_string()));
   }
+  if (ceilings_ && !KernelEcho::is(datagram))
+    ceilings_->count(machine_of(sender), found->second.receiver, datagram, timeline_.now());
   const auto loses_it = [&](const BrokenPath& path) {
     return path.to == found->second.receiver && timeline_.now() < path.until &&
            path.from == machine_of(sender) && datagram.size() > path.largest &&

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "lab/sim/ceilings.h"
 #include "lab/sim/history.h"
 #include "lab/sim/plan.h"
 #include "lab/sim/timeline.h"
@@ -49,6 +50,7 @@ class Network {
   // Whether the direct link works both ways.
   bool joined(SiteId a, SiteId b) const { return links_[a][b].cuts == 0 && links_[b][a].cuts == 0; }
   void set_weather(const Weather& weather) { weather_ = weather; }
+  void enforce_ceilings() { ceilings_.emplace(); }
   size_t datagrams_sent() const { return datagrams_sent_; }
   // When a lossy link or path last lost a player's packet.
   Time packet_lost_at() const { return packet_lost_at_; }
@@ -87,6 +89,7 @@ class Network {
   const Plan& plan_;
   Weather weather_;
   SiteSet source_checks_;
+  std::optional<Ceilings> ceilings_;
   size_t datagrams_sent_ = 0;
   Time packet_lost_at_{};
   std::vector<BrokenPath> broken_paths_;

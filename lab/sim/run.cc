@@ -31,6 +31,7 @@ class Run {
   void play() {
     world_.findings.collect();
     world_.timeline.limit_events(kMostEventsOfASite * world_.plan.sites.size());
+    world_.network.enforce_ceilings();
     try {
       play_phases();
     } catch (const Violation& violation) {
