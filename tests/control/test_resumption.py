@@ -77,6 +77,53 @@ def test_a_successor_resumes_and_a_resumed_forwarder_hands_over(fabric: Fabric) 
         await_followers(fabric)
 
 
+def test_another_user_of_etcd_makes_no_news(fabric: Fabric) -> None:
+    subprocess.run(["etcdctl", "--endpoints", fabric.etcd, "put", "/other/key", "value"], check=True)
+    before = ids(fabric)
+    running = fabric.processes.pop(WEST)
+    fabric.spawn(WEST, [PROGRAM, "forwarder", "--config", fabric.file(WEST), "--take-over"])
+    assert running.wait(30) == 0
+    eventually(lambda: len({fabric.status(node)["revision"] for node in FORWARDERS}) == 1)
+    fabric.kill("etcd")
+    fabric.restart("east-forwarder")
+    eventually(lambda: ids(fabric) == before)
+
+
+def test_a_full_etcd_is_no_worse_than_none(fabric: Fabric) -> None:
+    before = ids(fabric)
+    await_saved_copies(fabric)
+    filling = ["etcdctl", "--endpoints", fabric.etcd, "put", "/other/filler"]
+    eventually(
+        lambda: b"space exceeded" in subprocess.run(filling, input=b"x" * 10**6, capture_output=True).stderr
+    )
+    for node in [*FORWARDERS, WEST]:
+        fabric.restart(node)
+        eventually(lambda node=node: ids(fabric) == before and fabric.status(node)["ready"])
+    fabric.play(20000)
+
+
+def test_a_copy_is_not_written_again_once_etcd_has_lost_its_history(fabric: Fabric) -> None:
+    copy = saved_copy(fabric, "west")
+    take_snapshot(fabric)
+    await_saved_copies(fabric)
+    copy.unlink()
+    (copy / "in the way").mkdir(parents=True)
+    fabric.run("backend", "drain", "east/host0")
+    eventually(lambda: "so a restart will need etcd" in fabric.log(WEST))
+    fabric.kill("etcd")
+    shutil.rmtree(fabric.folder / "etcd")
+    (fabric.folder / "snapshot").rename(fabric.folder / "etcd")
+    fabric.start_etcd()
+    eventually(lambda: b'"history_lost":true' in fabric.stored("fabric").get("/flowfabric/fabric", b""))
+    eventually(lambda: "lost its history" in fabric.log(WEST))
+    time.sleep(0.5)
+    shutil.rmtree(copy)
+    time.sleep(1)  # It would try again ten times.
+    assert not copy.exists()
+    fabric.run("etcd", "rebuild")
+    eventually(copy.exists)
+
+
 @pytest.mark.parametrize("fault", ["older", "damaged", "missing", "no ledger"])
 def test_one_with_a_bad_disk_only_passes_its_players_on(fabric: Fabric, fault: str) -> None:
     copy = saved_copy(fabric, "west")
@@ -96,6 +143,7 @@ def test_one_with_a_bad_disk_only_passes_its_players_on(fabric: Fabric, fault: s
         fabric.play(port)
     time.sleep(2)  # It would resume after one second.
     assert "resumes" not in fabric.log(WEST)
+    eventually(lambda: "this forwarder cannot resume" in fabric.log(WEST))
     fabric.start_etcd()
     eventually(lambda: ids(fabric)[WEST] > before[WEST])
 

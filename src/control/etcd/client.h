@@ -32,6 +32,8 @@ class Txn {
 
   // Its writes are no change that the client's log should have.
   Txn& unlogged();
+  // It throws Full in place of waiting for room.
+  Txn& unless_full();
   // Marks a read of many keys, which even a healthy member takes a while over.
   Txn& large();
   // The reads need only a member that has a leader, and may be out of date.
@@ -44,6 +46,7 @@ class Txn {
   bool needs_leader() const { return needs_leader_; }
   bool puts() const { return puts_; }
   bool is_logged() const { return is_logged_ && !writes_.empty(); }
+  bool waits_for_room() const { return waits_for_room_; }
   bool is_large() const { return large_; }
   std::string to_json() const;
 
@@ -54,6 +57,7 @@ class Txn {
   bool puts_ = false;
   bool is_logged_ = true;
   bool large_ = false;
+  bool waits_for_room_ = true;
   bool needs_quorum_ = true;
   bool needs_leader_ = true;
 };
@@ -122,6 +126,7 @@ class Client {
     std::string content;
     bool needs_leader = false;
     bool large = false;
+    bool waits_for_room = true;
   };
 
   std::string ask(const Question& question, Duration patience);

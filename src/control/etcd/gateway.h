@@ -25,6 +25,13 @@ class Busy : public Unavailable {
   Duration pause;
 };
 
+// Every copy of a request has been answered, with word that the database is full. The write that filled it
+// may have been made all the same.
+class Full : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
 // etcd no longer has the history that a watch or a read asked for.
 class Compacted : public Unavailable {
  public:

@@ -1,7 +1,8 @@
 // Gives the membership's writes their revisions, which are also the nodes' ids.
 //
-// Those have 32 bits, and at first they are etcd's own. But claims would use them up, so from the first claim
-// on, a write skips the revisions that etcd has spent since the one before. It names its own number, on the
+// Those have 32 bits, and at first they are etcd's own. But claims would use them up, and other users of etcd
+// would give one membership many. So once a forwarder has run or a port been claimed, a write skips the
+// revisions that etcd has spent since the one before. It names its own number, on the
 // condition that no other came between. That begins a run: writers that collide need no turns, since each
 // takes etcd's revision less what the run's first has skipped.
 #pragma once

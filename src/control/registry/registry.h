@@ -107,9 +107,11 @@ class Registry {
   void read_early_membership(const std::stop_token& stop);
   void load_saved_copy(const std::stop_token& stop);
   void keep_copy_saved(const std::stop_token& stop);
-  void forget_saved_copy() const;
-  // False if the forwarder has resumed.
-  bool begin_registering();
+  // Moves the saved copy to match, and returns the new state.
+  WayIn note(WayIn::Event event);
+  NodeId register_node(Store& store, const etcd::Entry& entry);
+  void note_no_resumption(std::string_view why);
+  void number_own_writes(Store& store);
   void follow_from_saved_copy(Store& store);
   void watch_etcd(const std::stop_token& stop);
   void keep(Store& store);
@@ -136,16 +138,16 @@ class Registry {
   std::atomic<Clock::time_point> new_at_;
   std::atomic<Revision> heard_ = Revision::kNone;
 
-  // It is held while the forwarder chooses between the two, and is taken before the other mutex.
-  std::mutex entry_mutex_;
-  enum class Entry : uint8_t { kUndecided, kRegisters, kResumes };
-  std::atomic<Entry> entry_ = Entry::kUndecided;
+  // It is held while that changes or the saved copy is written, and never with the other mutex.
+  std::mutex way_in_mutex_;
+  std::atomic<WayIn> way_in_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   View view_;
   bool shuns_etcd_ = false;
   std::string alarm_;
+  std::string why_no_resumption_;
   std::string key_difference_;
   std::shared_ptr<const Membership> early_membership_;
   std::shared_ptr<const SavedCopy> saved_;  // Until etcd has been read.

@@ -1,8 +1,6 @@
 #include "control/registry/saved_copy.h"
 
-#include <spdlog/spdlog.h>
-
-#include <fstream>
+#include <fmt/format.h>
 
 #include "control/registry/fabric_record.h"
 #include "control/replace_file.h"
@@ -34,9 +32,10 @@ void require_same_terms(const Config& config, const FabricRecord& fabric) {
 
 }  // namespace
 
-std::optional<SavedCopy> SavedCopy::load(const Config& config) {
-  std::ifstream file(path_of_copy(config));
-  if (!file) return std::nullopt;
+std::ifstream SavedCopy::open(const Config& config) { return {path_of_copy(config)}; }
+
+SavedCopy SavedCopy::load(const Config& config, std::ifstream file) {
+  if (!file) throw Refused("it has no saved copy of etcd");
   try {
     std::string heading;
     std::string text;
@@ -52,8 +51,7 @@ std::optional<SavedCopy> SavedCopy::load(const Config& config) {
     std::shared_ptr<const Membership> membership = NodeMaps::attach(mirror.snapshot(), mirror.maps());
     return SavedCopy{std::move(report), std::move(fabric), std::move(mirror), std::move(membership)};
   } catch (const std::exception& error) {
-    spdlog::warn("this forwarder cannot resume from {}: {}", path_of_copy(config).string(), error.what());
-    return std::nullopt;
+    throw Refused(fmt::format("{} is of no use: {}", path_of_copy(config).string(), error.what()));
   }
 }
 
@@ -62,9 +60,14 @@ void SavedCopy::store(const Config& config, const CopyReport& report) {
   replace_file(path_of_copy(config), fmt::format("{}\n{}\n", heading_of_copy(text), text));
 }
 
-void SavedCopy::remove(const Config& config) {
+void SavedCopy::move(const Config& config, const WayIn& to) {
+  const std::filesystem::path path = path_of_copy(config);
+  const std::filesystem::path aside = path.parent_path() / ("old-" + path.filename().string());
   std::error_code there_is_none;
-  std::filesystem::remove(path_of_copy(config), there_is_none);
+  if (to.may_resume()) return std::filesystem::rename(aside, path, there_is_none);
+  std::filesystem::remove(aside, there_is_none);
+  if (to.copy == WayIn::Copy::kSetAside) std::filesystem::rename(path, aside, there_is_none);
+  if (to.copy != WayIn::Copy::kInUse) std::filesystem::remove(path, there_is_none);
 }
 
 }  // namespace ff

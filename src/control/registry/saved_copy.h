@@ -2,19 +2,24 @@
 // reach. The file may lag, or be an older one. The ledger's bookmark tells.
 #pragma once
 
+#include <fstream>
+
 #include "control/registry/etcd_copy.h"
 #include "control/registry/mirror.h"
 #include "control/registry/node_maps.h"
+#include "control/registry/way_in.h"
 
 namespace ff {
 
 struct SavedCopy {
-  // Nothing if there is none, if it is damaged, or if that fabric would not take a node with this
+  static std::ifstream open(const Config& config);
+  // Throws if there is none, if it is damaged, or if that fabric would not take a node with this
   // configuration.
-  static std::optional<SavedCopy> load(const Config& config);
+  static SavedCopy load(const Config& config, std::ifstream file);
   // Throws if it cannot.
   static void store(const Config& config, const CopyReport& report);
-  static void remove(const Config& config);
+  // Leaves the file as `to` says. It is put back only for a forwarder that may resume.
+  static void move(const Config& config, const WayIn& to);
 
   CopyReport report;
   FabricRecord fabric;

@@ -62,7 +62,10 @@ class Store {
   // Takes the key over from whoever has it, in one write unless `entry` is out of date. A host's predecessor
   // is retired in the same transaction. Throws while a node at another IP address has the key,
   // unless that is a forwarder which has left a claim of an earlier call unanswered.
+  // After etcd::Full, this call has written nothing and never will.
   NodeId register_node(etcd::Entry entry, const Registration& registration);
+  // See numbering.h. It does nothing if that has begun, and throws etcd::Full.
+  void begin_skipping();
   // Claims a forwarder's number. If it runs and follows this etcd, it answers by writing its registration
   // anew. Returns the revision of the call, or kNone if `entry` has been written anew already.
   EtcdRevision call_forwarder(const etcd::Entry& entry);
@@ -134,6 +137,7 @@ class Store {
   const KeySpace& keys() const { return keys_; }
 
  private:
+  void begin_skipping(etcd::Txn& txn, const etcd::Entry& fabric) const;
   etcd::Entry read(const std::string& key);
   etcd::Outcome read(const etcd::Txn& txn);
   // Throws etcd::Unavailable if the forwarders do not follow this etcd, so that a write would have no effect.
