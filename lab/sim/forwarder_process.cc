@@ -71,13 +71,14 @@ void ForwarderProcess::boot() {
 }
 
 void ForwarderProcess::resume_if_due() {
-  if (node_.id != NodeId::kNone || !world_.plan.saves_etcd || !saved_ ||
-      !startup_->may_resume_from(*saved_) || !std::exchange(may_resume_, false))
+  if (node_.id != NodeId::kNone || !world_.plan.saves_etcd || !saved_ || !startup_->has_waited_for_etcd() ||
+      startup_->has_heard_beyond(*saved_) || !std::exchange(may_resume_, false))
     return;
-  const std::optional<Resumption> resumption = Resumption::read(settings(), node_, *saved_, ledger_.get());
-  if (!resumption) return;
+  const Resumption::OrWhyNot read = Resumption::read(settings(), node_, *saved_, ledger_.get());
+  const auto* resumption = std::get_if<Resumption>(&read);
+  if (resumption == nullptr) return;
   node_.id = resumption->id;
-  start_forwarder(saved_, &*resumption);
+  start_forwarder(saved_, resumption);
 }
 
 void ForwarderProcess::start_forwarder(const Snapshot& membership, const Resumption* resumption) {
@@ -87,6 +88,7 @@ void ForwarderProcess::start_forwarder(const Snapshot& membership, const Resumpt
   ForwarderPorts& ports = *this;
   forwarder_ = std::make_unique<Forwarder>(new_settings(), node_, membership, ports, local_now(),
                                            Origin{.resumption = resumption});
+  while (resumption != nullptr && forwarder_->resume_some(local_now())) continue;
   if (startup_) std::exchange(startup_, nullptr)->hand_over(*forwarder_, local_now(), resumption != nullptr);
   forwarder_->set_draining(drains_ > 0);
 }

@@ -109,7 +109,8 @@ void Ingress::steer_group(Group group, Time received) {
 [[gnu::always_inline]] inline bool Ingress::tunnel(const Packet& packet, const Key& key, Time received,
                                                    Route route, Peer* host, DatagramName name) {
   if (host == nullptr || !node_.peers.alive(*host)) {
-    lookups_.on_doubtful_route(node_.hasher.key(key.flow), packet, received, route, name);
+    if (!pass_on(packet, received, name))
+      lookups_.on_doubtful_route(node_.hasher.key(key.flow), packet, received, route, name);
     return false;
   }
   name ? node_.tunnel(route, packet.bytes, name)
@@ -131,11 +132,19 @@ void Ingress::steer_unrouted(const Packet& packet, const Key& key, Time received
   if (!node_.is_genuine(packet)) return node_.counters.add(Counter::kDropMalformed);
   if (!node_.services.find(key.flow) && !node_.services.may_be_served_elsewhere(key.flow))
     return refuse_unserved(packet);
+  if (pass_on(packet, received, name)) return;
   if (packet.is_syn()) return openings_.on_syn(key, packet, received);
   if (packet.has(tcp::kRst) && admission().take_proof(key, packet)) return;
   if (packet.kind == PacketKind::kUdp && openings_.keep(key, packet.bytes, received, name)) return;
   if (packet.kind == PacketKind::kTcp && openings_.keep_after_syn(key, packet, received)) return;
   if (!admission().guard().sheds_packet(packet)) lookups_.on_miss(key, packet, received, name);
+}
+
+bool Ingress::pass_on(const Packet& packet, Time received, DatagramName name) {
+  Peer* stand_in = left_behind_.stand_in();
+  if (stand_in == nullptr) return false;
+  node_.transport.send(*stand_in, msg::Passed{on_fabrics_clock(node_, received), packet.bytes, name});
+  return true;
 }
 
 void Ingress::on_passed(const msg::Passed& passed) {

@@ -1,6 +1,7 @@
 // Takes players' packets from the router and tunnels each to the host that holds its tuple.
 #pragma once
 
+#include "fabric/cluster/left_behind.h"
 #include "fabric/connection/home.h"
 #include "fabric/connection/joiner.h"
 #include "fabric/connection/moved_packets.h"
@@ -25,6 +26,7 @@ class Ingress {
   AdmissionControl& admission() { return openings_.admission(); }
   Lookups& lookups() { return lookups_; }
   MovedPackets& moved() { return moved_; }
+  LeftBehind& left_behind() { return left_behind_; }
   Witnesses& witnesses() { return witnesses_; }
   LentRoutes& lent_routes() { return cache_.lent(); }
   const RouteCache& cache() const { return cache_; }
@@ -50,6 +52,8 @@ class Ingress {
   // False if the host is in trouble, and the packet has gone to a lookup instead.
   bool tunnel(const Packet& packet, const Key& key, Time received, Route route, Peer* host,
               DatagramName name);
+  // False unless a move has left this forwarder behind.
+  bool pass_on(const Packet& packet, Time received, DatagramName name);
   void steer_joined(std::optional<Bytes> whole, Time received);
   void handle_other(const Packet& packet, Time received);
   void refuse_unserved(const Packet& packet);
@@ -62,6 +66,7 @@ class Ingress {
   Lookups lookups_;
   MovedPackets moved_{node_, home_};
   Witnesses witnesses_{node_, home_, lookups_};
+  LeftBehind left_behind_{node_, node_.transport, home_.seats()};
   Joiner joiner_;
   TokenBucket answers_;         // To pings, and to packets for no service.
   TokenBucket larger_answers_;  // Those that are larger than what they answer.

@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kQuiet = 300ms;
 constexpr Duration kLongestGoodbye = 5s;
 constexpr Duration kRetirePatience = 1s;
+constexpr Duration kResumingSlice = 1ms;
 // Few enough that their table entries are still in the cache when their turn comes.
 constexpr size_t kPacketsPerCall = 256;
 
@@ -202,18 +203,32 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   }
 
   // Null unless the forwarder resumes.
-  const Resumption* resumption() const { return resumption_ ? &*resumption_ : nullptr; }
+  const Resumption* resumption() const { return resumes_ ? &std::get<Resumption>(*read_) : nullptr; }
+  // It goes on passing packets while the forwarder reads its ledger.
   void hand_over(Forwarder& forwarder) {
-    startup_.hand_over(forwarder, clock_now(), resumption_.has_value());
+    for (Time turn = clock_now(); resumes_ && forwarder.resume_some(clock_now());) {
+      if (clock_now() < turn) continue;
+      loop_.serve(*this);
+      turn = clock_now() + kResumingSlice;
+    }
+    startup_.hand_over(forwarder, clock_now(), resumes_);
   }
 
  private:
   void resume_if_due() {
+    if (resumes_ || !startup_.has_waited_for_etcd()) return;
     const std::shared_ptr<const Membership> saved = control_.saved_membership();
-    if (!saved || !startup_.may_resume_from(*saved) || std::exchange(has_tried_to_resume_, true)) return;
-    resumption_ = Resumption::read(control_.config().settings, control_.config().node, *saved, ledger_);
-    if (resumption_ && !control_.resume(resumption_->id)) resumption_.reset();
-    if (resumption_) spdlog::warn("etcd has not answered, so this forwarder resumes with what it last knew");
+    if (!saved) return;
+    if (startup_.has_heard_beyond(*saved))
+      return say_why_not("the fabric has changed since it last read etcd");
+    if (!read_) read_ = Resumption::read(control_.config().settings, control_.config().node, *saved, ledger_);
+    if (const auto* why_not = std::get_if<std::string_view>(&*read_)) return say_why_not(*why_not);
+    resumes_ = control_.resume(std::get<Resumption>(*read_).id);
+    if (resumes_) spdlog::warn("etcd has not answered, so this forwarder resumes with what it last knew");
+  }
+
+  void say_why_not(std::string_view why) {
+    if (std::exchange(why_not_, why) != why) spdlog::warn("this forwarder cannot resume: {}", why);
   }
 
   void knock(const Endpoint& /*to*/, Bytes /*datagram*/) override {}
@@ -229,8 +244,9 @@ class StartupNode final : public PacketLoop::Interim, Ports {
   LedgerMemory* ledger_;
   std::vector<Bytes> packets_;
   StartupForwarder startup_;
-  bool has_tried_to_resume_ = false;
-  std::optional<Resumption> resumption_;
+  std::optional<Resumption::OrWhyNot> read_;
+  std::string_view why_not_;
+  bool resumes_ = false;
 };
 
 std::unique_ptr<Link> make_link(const Config& config, Inheritance& inheritance, ForwarderPrograms& programs) {

@@ -108,14 +108,17 @@ std::optional<ControlPlane::Joined> PacketLoop::join(ControlPlane& control,
     // This process has the node's sockets and lock too, and would keep the node from starting again.
     if (predecessor) predecessor->check_line();
     Time next = clock_now() + kLongestSleep;
-    if (interim != nullptr) {
-      read_inputs(*interim);
-      next = std::min(next, interim->tick(clock_now()));
-      flush();
-    }
+    if (interim != nullptr) next = std::min(next, serve(*interim));
     if (unread_.empty()) poller.wait_until(next);
   }
   return std::nullopt;
+}
+
+Time PacketLoop::serve(Interim& interim) {
+  read_inputs(interim);
+  const Time next = interim.tick(clock_now());
+  flush();
+  return next;
 }
 
 PacketLoop::End PacketLoop::run(Node& node, ControlPlane& control, Announcer* announcer) {

@@ -72,6 +72,8 @@ class PacketLoop {
   std::optional<ControlPlane::Joined> join(ControlPlane& control,
                                            const std::optional<Predecessor>& predecessor,
                                            Interim* interim = nullptr);
+  // One turn, with no wait. Returns when the next is due.
+  Time serve(Interim& interim);
   enum class End : uint8_t { kByItself, kHandedOver };
   End run(Node& node, ControlPlane& control, Announcer* announcer = nullptr);
 

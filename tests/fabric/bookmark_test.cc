@@ -29,11 +29,10 @@ TEST_F(BookmarkTest, AllowsNoOlderMembershipOrClaims) {
   EXPECT_FALSE(bookmark_.allows({.revision = Revision{7}}));
 }
 
-TEST_F(BookmarkTest, AllowsNothingWhileAShardHasTooManyKeepers) {
+TEST_F(BookmarkTest, TellsWhichShardHasTooManyKeepers) {
   bookmark_.note_keepers(kShard, Bookmark::kTooManyKeepers);
-  EXPECT_FALSE(bookmark_.allows(membership_));
-  bookmark_.note_keepers(kShard, {});
   EXPECT_TRUE(bookmark_.allows(membership_));
+  EXPECT_EQ(bookmark_.keepers(kShard), Bookmark::kTooManyKeepers);
 }
 
 TEST_F(BookmarkTest, AllowsNothingAfterDamageThoughItIsWrittenAgain) {

@@ -105,6 +105,8 @@ void Home::grant(Peer& runner, ShardId shard, const msg::Propose& propose, bool 
   const bool may_vote = transfers_.may_vote(shard, propose.flow);
   invariant(seats_.votes(shard) && may_vote && propose.epoch == seats_.epoch(shard),
             "a grant is a well informed voter's, at its own epoch");
+  invariant(unresumed_.empty() && !depositor_.withholds(shard, propose.host),
+            "rule 14: a grant is bound by every vote and deposit of its id");
   depositor_.note_grant();
   const bool is_collected = !propose.collectors.empty() && propose.collectors.lowest() < node_.settings.sites;
   grants_.add(runner.info.id, propose.id, may_be_old,
@@ -217,12 +219,24 @@ void Home::on_membership(const Membership& membership) {
 
 void Home::resume(const Resumption& resumption) {
   bookmark_.begin_life(resumption.life);
-  for (const auto& [shard, votes] : resumption.votes) {
-    for (const msg::Listed& vote : votes) votes_.merge(key_of(node_.hasher, shard, vote), vote);
-    transfers_.resume(shard);
-  }
+  unread_ = unresumed_ = resumption.shards;
   depositor_.resume();
+}
+
+// All are read first, since to write one anew may take another's room.
+bool Home::resume_a_shard() {
   woke_at_ = node_.clocks.awake();
+  if (!unread_.empty()) {
+    const ShardId shard = unread_.back();
+    unread_.pop_back();
+    std::vector<msg::Listed> votes;
+    if (!vote_log_.lend(shard, votes)) throw std::runtime_error("the ledger was damaged while it was read");
+    for (const msg::Listed& vote : votes) votes_.merge(key_of(node_.hasher, shard, vote), vote);
+  } else if (!unresumed_.empty()) {
+    transfers_.resume(unresumed_.back());
+    unresumed_.pop_back();
+  }
+  return !unresumed_.empty();
 }
 
 void Home::on_release(const msg::Release& release) {

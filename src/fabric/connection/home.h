@@ -40,7 +40,9 @@ class Home {
   void on_record(Peer& host, const msg::Record& record);
   void on_membership(const Membership& membership);
   // After the first membership.
+  // Rule 14. Nothing else may be called until resume_a_shard() has returned false.
   void resume(const Resumption& resumption);
+  bool resume_a_shard();
   void tick();
   void ask_about_missing_hosts();
   // Copies, audits and deposits.
@@ -118,6 +120,8 @@ class Home {
   // After a long pause, or a time alone, its seats may have moved. So may its site's votes, after a time out
   // of touch. Its answers then count for no quorum until it has had time to hear the other sites, and has
   // then read as far in etcd as any of them.
+  std::vector<ShardId> unread_;     // Their votes are still only in the ledger.
+  std::vector<ShardId> unresumed_;  // They do not count as caught up yet.
   std::optional<Time> woke_at_;
   Revision must_reach_ = Revision::kNone;
 };

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxOpenings = 262144;
 constexpr Duration kAddressWait = 2ms;
+constexpr Duration kPauseForARound = 10ms;  // After a rejection, for each round that has been asked for.
 
 // The way to this sibling leads through another site, and would take up the time that its round needs.
 bool is_far(Node& node, NodeId sibling) {
@@ -202,6 +203,7 @@ void Openings::ask_for_round(Opening& opening, NodeId runner) {
   invariant(opening.share != Share::kNone || !opening.is_queued(), "a round begins in its turn");
   opening.stage = Stage::kVoting;
   opening.voting.runner = runner;
+  opening.voting.is_put_off = false;
   opening.voting.is_last = runner == node_.self.id;
   ++opening.rounds;
   if (opening.voting.is_last && !seats_.mine(opening.key.shard)) node_.counters.add(Counter::kRoundDirect);
@@ -319,6 +321,8 @@ void Openings::on_long_wait(Opening& opening) {
 void Openings::on_timer(Opening& opening) {
   review_patience(opening);
   if (opening.is_queued()) return on_long_wait(opening);
+  if (opening.voting.is_put_off && node_.now() < opening.deadline())
+    return ask_for_round(opening, opening.voting.runner);
   if (opening.is_voting()) slow_runners_.on_overdue(opening.voting.runner, opening.id);
   if (opening.place == Place::kIfSynsAreReal) return borrow_or_wait(opening, /*has_spare=*/false);
   if (own_route_.last_resort()) {
@@ -393,13 +397,30 @@ void Openings::on_refused(const Peer& from, const msg::Refused& refused) {
     fail(*opening, refused.why);
 }
 
+// The host's clock was ahead, which is now put right, or else the round's runner had read too little of etcd.
+// Either may last, so only the first round is repeated at once, and the others by the opening's timer.
 void Openings::on_rejected(Peer& from, const msg::Rejected& rejected) {
   node_.clocks.adopt(rejected.floor + kFloorLag);
   Opening* opening = openings_.find(rejected.flow);
   if (opening == nullptr || !opening->has_won() || opening->chosen.host != from.info.id) return;
   opening->offered_to = NodeId::kNone;
   openings_.renew(*opening);
-  ask_for_round(*opening, node_.self.id);  // It is our clock that has just been put right.
+  opening->stage = Stage::kVoting;
+  opening->voting = {.runner = opening->chosen.ballot <= rejected.floor ? node_.self.id : best_read(*opening),
+                     .is_put_off = true};
+  if (opening->rounds == 1) return ask_for_round(*opening, opening->voting.runner);
+  openings_.schedule(*opening,
+                     std::min(node_.now() + kPauseForARound * opening->rounds, opening->answer.due));
+}
+
+// A home in a site that has read more of etcd than this forwarder, or else itself.
+NodeId Openings::best_read(const Opening& opening) const {
+  for (const SiteId site : node_.peers.sites_nearest_first()) {
+    if (site != node_.self.site && seats_.alive(opening.key.shard, site) &&
+        node_.peers.site(site).view.covers > node_.peers.membership()->revision)
+      return seats_.holder(opening.key.shard, site);
+  }
+  return node_.self.id;
 }
 
 void Openings::on_admitted(uint64_t id, Route route) {

@@ -83,6 +83,9 @@ class Openings {
     NodeId runner = NodeId::kNone;  // Of the latest round.
     bool is_last = false;           // The ingress will not run another itself.
     bool copy_waits = false;        // It came after the offer, and is admitted when the round ends.
+    bool is_put_off = false;        // The runner has yet to be asked, since the last round was rejected.
+
+    void serialize(Archive& archive) { archive(runner, is_last, copy_waits); }
   };
   struct Opening : PendingItem {
     Stage stage = Stage::kQueued;
@@ -113,6 +116,7 @@ class Openings {
   void on_copy(Opening& opening);
   void on_second_syn(Opening& opening, Bytes syn, Time received);
   NodeId first_runner(ShardId shard) const;
+  NodeId best_read(const Opening& opening) const;
   bool homes_have_stalled(ShardId shard) const;
   void review_patience(Opening& opening) const;
   void on_long_wait(Opening& opening);

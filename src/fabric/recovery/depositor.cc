@@ -91,6 +91,11 @@ void Depositor::resume() {
   std::ranges::sort(*all);
   for (size_t index = 0; index < deposits_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
+    // Like an heir's promise, this must last until the seat comes.
+    if (bookmark_.keepers(shard) == Bookmark::kTooManyKeepers) {
+      inherited_[shard].push_back({.cover = {.hosts = *all}});
+      continue;
+    }
     for (const NodeId keeper : bookmark_.keepers(shard)) {
       if (keeper != NodeId::kNone) deposits_[shard].push_back({keeper, {all}, held_at(shard)});
     }
@@ -103,7 +108,10 @@ void Depositor::resume() {
 void Depositor::on_bequest(Peer& keeper, const msg::Bequest& bequest) {
   if (bequest.shard >= deposits_.size()) return;
   const bool agrees = !has_granted_ && node_.settings.takes(Shortcut::kHeirs);
-  if (agrees) bookmark_.note_keepers(bequest.shard, Bookmark::kTooManyKeepers);
+  if (agrees) {
+    bookmark_.note_read(bequest.cover.held_at);
+    bookmark_.note_keepers(bequest.shard, Bookmark::kTooManyKeepers);
+  }
   transport_.send(keeper, msg::Heir{bequest.shard, bequest.id, agrees});
   if (!agrees) return;
   std::vector<Inherited>& inherited = inherited_[bequest.shard];
@@ -115,6 +123,13 @@ void Depositor::on_bequest(Peer& keeper, const msg::Bequest& bequest) {
   next_lap_ = {};
 }
 
+std::vector<NodeId> Depositor::keepers_of(const Inherited& inherited) const {
+  if (inherited.keeper != NodeId::kNone) return {inherited.keeper};
+  std::vector<NodeId> keepers = inherited.cover.hosts;
+  std::erase_if(keepers, [&](NodeId host) { return node_.peers.retired(host); });
+  return keepers;
+}
+
 // Any sooner, a withdrawal could take the deposit from its own rebuild.
 void Depositor::take_on_inherited(ShardId shard) {
   const auto found = inherited_.find(shard);
@@ -122,12 +137,15 @@ void Depositor::take_on_inherited(ShardId shard) {
   std::vector<Deposit>& deposits = deposits_[shard];
   std::erase_if(found->second, [&](const Inherited& one) {
     if (seats_.config(shard).seats[node_.self.site].since <= one.cover.held_at) return false;
-    auto deposit = std::ranges::find(deposits, one.keeper, &Deposit::keeper);
-    if (deposit == deposits.end()) deposit = deposits.insert(deposits.begin(), {.keeper = one.keeper});
-    // As the last of its hosts, these make review() send a new version.
-    deposit->hosts.push_back(std::make_shared<const std::vector<NodeId>>(one.cover.hosts));
-    deposit->wanted_from = last_id_ + 1;
-    deposit->held_at = held_at(shard);
+    const Hosts hosts = std::make_shared<const std::vector<NodeId>>(one.cover.hosts);
+    for (const NodeId keeper : keepers_of(one)) {
+      auto deposit = std::ranges::find(deposits, keeper, &Deposit::keeper);
+      if (deposit == deposits.end()) deposit = deposits.insert(deposits.begin(), {.keeper = keeper});
+      // As the last of its hosts, these make review() send a new version.
+      deposit->hosts.push_back(hosts);
+      deposit->wanted_from = last_id_ + 1;
+      deposit->held_at = held_at(shard);
+    }
     for (const NodeId host : one.cover.hosts) may_be_named_.set(hole_of(host));
     return true;
   });

@@ -61,7 +61,7 @@ class Depositor {
   // It binds the home from its first tenure after the cover's, and is an ordinary deposit once that has
   // caught up.
   struct Inherited {
-    NodeId keeper = NodeId::kNone;
+    NodeId keeper = NodeId::kNone;  // If it is none, it may be any host.
     msg::Cover cover;
 
     void serialize(Archive& archive) { archive(keeper, cover); }
@@ -77,6 +77,7 @@ class Depositor {
   bool covers_live_host(const Deposit& deposit) const;
   bool may_wait(ShardId shard) const;
   bool is_kept(ShardId shard) const;
+  std::vector<NodeId> keepers_of(const Inherited& inherited) const;
   void take_on_inherited(ShardId shard);
   void note_keepers(ShardId shard);
   void review(ShardId shard);

@@ -3,6 +3,8 @@
 // allows for.
 #pragma once
 
+#include <variant>
+
 #include "fabric/base/settings.h"
 #include "fabric/tables/bookmark.h"
 #include "fabric/tables/ledger.h"
@@ -10,13 +12,15 @@
 namespace ff {
 
 struct Resumption {
-  // Nothing if anything is missing. `membership` is the one that was saved, and `self` needs no id.
-  static std::optional<Resumption> read(const Settings& settings, NodeInfo self, const Membership& membership,
-                                        LedgerMemory* memory);
+  using OrWhyNot = std::variant<Resumption, std::string_view>;
+
+  // `membership` is the one that was saved, and `self` needs no id.
+  static OrWhyNot read(const Settings& settings, NodeInfo self, const Membership& membership,
+                       LedgerMemory* memory);
 
   NodeId id = NodeId::kNone;
   uint32_t life = 0;
-  std::map<ShardId, std::vector<msg::Listed>> votes;  // Of the shards in which it had caught up.
+  std::vector<ShardId> shards;  // In which it had caught up. The ledger has all their votes.
 };
 
 }  // namespace ff

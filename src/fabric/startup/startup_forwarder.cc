@@ -398,9 +398,10 @@ Announcement StartupForwarder::announcement() const {
   return speaker_->is_useful() ? Announcement::kLastResort : Announcement::kWithdrawn;
 }
 
-bool StartupForwarder::may_resume_from(const Membership& saved) const {
-  return speaker_->has_run_for(kResumeAfter) && heard_ <= saved.revision &&
-         (!membership_ || membership_->revision <= saved.revision);
+bool StartupForwarder::has_waited_for_etcd() const { return speaker_->has_run_for(kResumeAfter); }
+
+bool StartupForwarder::has_heard_beyond(const Membership& saved) const {
+  return heard_ > saved.revision || (membership_ && membership_->revision > saved.revision);
 }
 
 void StartupForwarder::hand_over(Forwarder& forwarder, Time now, bool has_resumed) {

@@ -34,9 +34,10 @@ class StartupForwarder {
   Announcement announcement() const;
   // The newest revision that a datagram has named. An etcd that has not reached it has lost its history.
   Revision heard() const { return heard_; }
-  // Rule 14: it has waited for long enough, and has heard of nothing newer than the saved membership. If the
-  // fabric has gone on, passing packets serves the players better than an outdated forwarder would.
-  bool may_resume_from(const Membership& saved) const;
+  // Rule 14: it may resume once it has waited for long enough, unless it has heard of something newer than
+  // the saved membership. Passing packets then serves the players better than an outdated forwarder would.
+  bool has_waited_for_etcd() const;
+  bool has_heard_beyond(const Membership& saved) const;
   // Gives it the routes, datagrams and packets that are here, before any other call to it.
   void hand_over(Forwarder& forwarder, Time now, bool has_resumed = false);
 

@@ -60,8 +60,7 @@ bool Bookmark::allows(const Membership& membership) const {
   for (size_t shard = 0; shard < kShards; ++shard) sum += term_for(shard, page_->keepers[shard]);
   const Head& head = page_->head;
   return head.revision <= static_cast<uint64_t>(membership.revision) &&
-         head.claims <= membership.claims.read_to() && head.sum_of_keepers == sum &&
-         std::ranges::count(page_->keepers, kTooManyKeepers) == 0;
+         head.claims <= membership.claims.read_to() && head.sum_of_keepers == sum;
 }
 
 std::span<ReplayMarks::Record> Bookmark::marks() const {

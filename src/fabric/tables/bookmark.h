@@ -12,6 +12,7 @@ namespace ff {
 class Bookmark {
  public:
   using Keepers = std::array<NodeId, 2>;
+  // Any host may then have a deposit of the shard.
   static constexpr Keepers kTooManyKeepers{NodeId{UINT32_MAX}, NodeId{UINT32_MAX}};
 
   // With no memory it keeps nothing. It writes nothing yet, since a predecessor may still be running.
@@ -23,7 +24,7 @@ class Bookmark {
   void note_read(Revision revision, EtcdRevision claims = EtcdRevision::kNone);
   void note_keepers(ShardId shard, Keepers keepers);
 
-  // Whether the id's last process knew nothing that `membership` lacks, and its keepers are all known.
+  // Whether the id's last process knew nothing that `membership` lacks.
   bool allows(const Membership& membership) const;
   // These three are for one that does.
   NodeId id() const { return page_->head.id; }

@@ -255,9 +255,9 @@ void Ledger::drop(ShardId shard) {
 // Oldest first. False if the chain is gone or damaged.
 bool Ledger::replay(ShardId shard, auto&& visit) const {
   if (tenure(shard) == Revision::kNone || !memory_->reserve(fixed_bytes_)) return false;
-  const bool is_whole = follow(shard, visit) == newest_[shard].sum;
-  if (!is_whole) memory_->on_damaged();
-  return is_whole;
+  const bool matches = follow(shard, visit) == newest_[shard].sum;
+  if (!matches) memory_->on_damaged();
+  return matches;
 }
 
 // Returns the sum of what it has read, or nothing if a link leads nowhere.
@@ -308,12 +308,16 @@ size_t Ledger::move_up(ShardId shard) {
   });
 }
 
+bool Ledger::is_whole(ShardId shard) const {
+  return replay(shard, [](const auto&, const Vote&, VoteEvent) {});
+}
+
 std::optional<std::vector<msg::Listed>> Ledger::read(ShardId shard) const {
   LastRecords last;
-  const bool is_whole = replay(shard, [&](const auto& flow, const Vote& vote, VoteEvent event) {
+  const bool has_all = replay(shard, [&](const auto& flow, const Vote& vote, VoteEvent event) {
     last.add(flow.unpack(), vote, event);
   });
-  return is_whole ? std::optional(last.take()) : std::nullopt;
+  return has_all ? std::optional(last.take()) : std::nullopt;
 }
 
 }  // namespace ff

@@ -87,6 +87,8 @@ class Ledger {
 
   // Each vote as it was last written, oldest first. Nothing if the chain is gone or damaged.
   std::optional<std::vector<msg::Listed>> read(ShardId shard) const;
+  // Whether read() would succeed. This is far quicker.
+  bool is_whole(ShardId shard) const;
 
  private:
   using Place = uint32_t;  // Counts words of four bytes from the first block. No record is at 0.

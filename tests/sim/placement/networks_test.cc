@@ -219,6 +219,47 @@ TEST(Moves, OlderConnectionsAreFoundByTheNewMapOnceTheirOldVotesHaveGone) {
   stage.expect_all_go_on();
 }
 
+// Nine sites. The first one's forwarder lacks etcd, and sleeps through a whole move.
+struct LeftBehindByAMove : Steered {
+  LeftBehindByAMove() : Steered(awaiting_a_map(Placement::kAnywhere)) {
+    world.network.enforce_ceilings();
+    stay_at(1, 1s);
+    connect();
+    behind().stall_watch();
+    world.etcd.stage_map(world.plan.later_maps.front());
+    behind().pause();
+    run_for(15s);
+    behind().resume();
+  }
+  ForwarderProcess& behind() { return fleet.forwarders.front(); }
+};
+
+TEST(Moves, AForwarderThatIsLeftBehindLowersItsRouteAndPassesItsPlayersOn) {
+  LeftBehindByAMove stage;
+  ASSERT_EQ(stage_of_move(stage), MapStage::kSettled);
+  stage.stay_at(0, 5s);
+  EXPECT_EQ(stage.behind().announcement(), Announcement::kLastResort);
+  EXPECT_FALSE(stage.behind().forwarder()->status().fault.empty());
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  EXPECT_EQ(stage.fleet.counters()[Counter::kDropRejectedAdmit], 0U);
+  stage.fleet.hosts.back().power_off();
+  stage.run_for(kAnswerDue);
+  for (const Connection& one : stage.world.history.connections())
+    EXPECT_TRUE(one.ended || one.server->site + 1 != kSitesInRegions);
+  stage.behind().resume_watch();
+  stage.run_for(5s);
+  EXPECT_EQ(stage.behind().announcement(), Announcement::kPreferred);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+TEST(Moves, BeforeItKnowsThatItsRejectedRoundsAreRunElsewhere) {
+  LeftBehindByAMove stage;
+  stage.stay_at(0, 500ms);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+  EXPECT_GT(stage.fleet.counters()[Counter::kDropRejectedAdmit], 0U);
+  EXPECT_LT(stage.fleet.counters()[Counter::kDropRejectedAdmit], 3 * 48U);
+}
+
 using AtEachStage = testing::TestWithParam<MapStage>;
 
 TEST_P(AtEachStage, AFabricWithNoEtcdOutlivesASitesLoss) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fabric/base/timing.h"
+#include "tests/known_issue.h"
 #include "tests/sim/steered.h"
 #include "tests/sim/unanswered.h"
 
@@ -19,6 +20,16 @@ struct Resuming : Steered {
   void restart_all() {
     kill_every_forwarder(0ms);
     run_for(kResumeAfter + 1s);
+  }
+  // All but the last two.
+  void pause_hosts_in_turn() {
+    for (size_t index = 0; index + 2 < fleet.hosts.size(); ++index) {
+      fleet.hosts[index].pause();
+      run_for(400ms);
+    }
+  }
+  void wake_hosts() {
+    for (size_t index = 0; index + 2 < fleet.hosts.size(); ++index) fleet.hosts[index].resume();
   }
   size_t resumed() const {
     return static_cast<size_t>(std::ranges::count_if(fleet.forwarders, &Process::running));
@@ -102,13 +113,15 @@ TEST(Resumption, WorksAfterAHandoverAndAllowsTheNext) {
 }
 
 // Had the deposit stood, the seat's next holder would take it for all of the host's votes.
-TEST(Resumption, ADepositOfTheLastProcessIsWithdrawn) {
+void expect_deposits_withdrawn(bool has_many_keepers) {
   Resuming stage;
   stage.world.etcd.stop();
   Host& host = stage.fleet.hosts.back();
   host.pause();
   stage.run_for(600ms);
+  if (has_many_keepers) stage.pause_hosts_in_turn();
   stage.kill_every_forwarder(0ms);
+  if (has_many_keepers) stage.wake_hosts();
   host.resume();
   stage.run_for(kResumeAfter + 1s);
   const ptrdiff_t before = stage.open_at(host);
@@ -120,6 +133,36 @@ TEST(Resumption, ADepositOfTheLastProcessIsWithdrawn) {
   for (Process& forwarder : stage.fleet.forwarders) forwarder.power_on();
   stage.run_for(3s);
   EXPECT_EQ(stage.first().forwarder()->status().seats_caught_up, 0U);
+}
+
+TEST(Resumption, ADepositOfTheLastProcessIsWithdrawn) { expect_deposits_withdrawn(false); }
+
+TEST(Resumption, SoIsOneWhoseKeeperTheBookmarkHadNoRoomFor) { expect_deposits_withdrawn(true); }
+
+// Each was the keeper of some shards' deposits when it fell silent, and the bookmark has room for two.
+TEST(Resumption, WorksThoughManyHostsHadFallenSilentInTurn) {
+  Resuming stage;
+  stage.world.etcd.stop();
+  stage.pause_hosts_in_turn();
+  stage.kill_every_forwarder(0ms);
+  stage.wake_hosts();
+  stage.run_for(kResumeAfter + 2s);
+  EXPECT_EQ(stage.resumed(), 3U);
+  EXPECT_EQ(stage.newcomers_turned_away(), 0U);
+}
+
+// The two keepers' deposits name only the first host, but the bookmark does not say so.
+TEST(KnownIssueNoEtcd, AResumedForwarderVotesThoughItsKeeperHasDied) {
+  Resuming stage;
+  stage.world.etcd.stop();
+  stage.fleet.hosts.back().power_off();
+  stage.run_for(3s);
+  for (const SiteId site : {0, 1}) stage.hosts_of(site).front()->power_off();
+  stage.run_for(3s);
+  ASSERT_EQ(stage.newcomers_turned_away(), 0U);
+  stage.restart_all();
+  const size_t turned_away = stage.newcomers_turned_away();
+  expect_known_issue("turned away", [&] { EXPECT_EQ(turned_away, 0U) << "turned away"; });
 }
 
 TEST(Resumption, ExitsAndAffinityGoOn) {
