@@ -14,3 +14,8 @@ which an invariant checks at each grant.
 ## Cost
 
 The ledger is gone through twice. One that is damaged between the two ends the process, whose next start does not resume.
+
+## What is left
+
+With the same script, and the whole fabric on three busy cores, the longest gap while resuming was 0.4 s. We have not traced it.
+The simulator's `Resumption.*` run the slices, but it charges no CPU time, so no test of ours would show the stall again.
