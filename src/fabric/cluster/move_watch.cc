@@ -1,5 +1,7 @@
 #include "fabric/cluster/move_watch.h"
 
+#include "fabric/base/invariant.h"
+
 namespace ff {
 
 // A host that registers later begins at this step, with no holds.
@@ -36,6 +38,10 @@ void MoveWatch::tick(Time now, Duration stands_back) {
   const std::vector<NodeId> nodes = awaited();
   for (const NodeId node : nodes) transport_.send(node, msg::GetStep{});
   if (!nodes.empty()) return;
+  const auto is_host = [&](NodeId node) {
+    return peers_.find(node) != nullptr && peers_.find(node)->is_host;
+  };
+  invariant(std::ranges::none_of(awaited_, is_host), "rule 15: a step waits for every host, dead or alive");
   // The old votes must outlast every lookup that a host has confirmed.
   static_assert(kCaseLasts + kDeadline < kMargin);
   all_ready_at_ = all_ready_at_.value_or(now);
