@@ -541,6 +541,9 @@ Entries from before 0.5.0 use these names:
 
 ### Restarts and recovery
 
+- [Resuming with a million votes stopped open connections](bugs/resuming-stops-packets.md) (0.6.1)
+- [Three hosts that fell silent in turn stopped a forwarder's resuming](bugs/three-keepers.md) (0.6.1)
+- [A full etcd stopped all resuming, and a forgotten copy came back](bugs/full-etcd-stops-resuming.md) (0.6.1)
 - [After a handover with no watermark, every older ledger looked newer](bugs/ledger-counted-from-zero.md) (0.6.1)
 - [With over 16 copies, a new home dropped a silent host's votes](bugs/four-bits-of-copies.md) (0.6.1)
 - [An agent that came back without /dev/shm ended its UDP flows](bugs/long-absence-without-a-watermark.md) (0.6.1)
@@ -614,6 +617,8 @@ Entries from before 0.5.0 use these names:
 
 ### Membership and etcd
 
+- [One write by another user of etcd stopped all resuming](bugs/shared-etcd-stops-resuming.md) (0.6.1)
+- [A forwarder that a move had left behind turned every newcomer away](bugs/left-behind-by-a-move.md) (0.6.1)
 - [`etcd rebuild` lost the log of changes](bugs/rebuild-lost-the-log.md) (0.6.1)
 - [A restore with a raised revision lost the first apply, block or map](bugs/restore-with-a-raised-revision.md) (0.6.1)
 - [A forwarder with an old file added a removed service back](bugs/a-removed-service.md) (0.4.0)
