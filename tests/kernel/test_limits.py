@@ -143,6 +143,8 @@ def test_a_file_of_blocks_is_added_whole_or_not_at_all(lab: Lab, tmp_path: Path)
     file.write_text("# Twice over.\n" + " # Why.\r\n".join(networks[:150] * 2))
     change_blocks(lab, "add", "--file", str(file))
     assert sorted(listed(lab)) == sorted((network, None) for network in networks[:150])
+    for network in networks[:150]:
+        operate(lab, "block", "remove", network).check_returncode()
     change_blocks(lab, "add", "--file", str(file), "--for", "1s")
     wait_until(lambda: listed(lab) == [], "they end")
 
@@ -151,7 +153,9 @@ def test_a_timed_block_ends_by_itself(lab: Lab) -> None:
     change_blocks(lab, "add", BLOCKED, "--service", "game")
     assert listed(lab) == [(f"{BLOCKED}/32", "game")]
     wait_until(lambda: not join(lab, BLOCKED), "it is refused")
-    change_blocks(lab, "add", BLOCKED, "--service", "game", "--for", "1s")
+    change_blocks(lab, "remove", BLOCKED)
+    change_blocks(lab, "add", BLOCKED, "--service", "game", "--for", "5s")
+    wait_until(lambda: not join(lab, BLOCKED), "it is refused again")
     wait_until(lambda: listed(lab) == [], "it has left the list")
     wait_until(lambda: join(lab, BLOCKED), "it is admitted")
 
