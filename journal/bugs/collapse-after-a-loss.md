@@ -18,6 +18,7 @@ others were 400 ms late, for 400 ms. The forwarders stayed full for 5 s, and nin
    and stops growing while the forwarder is behind. A crowd is not probed again until the quorum is back.
 2. Just after a loss, a crowded forwarder's route stays through a hitch.
 3. A short cut is followed by a copy of the recent votes alone. Every copy that no round waits for has a pace.
+4. If most sites are silent, an agent with over 120,000 guards calls them off.
 
 | In slow motion | Late | Late resets | Refused in a calm | Moved | Wide lookups |
 |---|--:|--:|--:|--:|--:|
@@ -35,6 +36,15 @@ Other triggers, in slow motion on a busy machine, one run each. All have the fir
 | Cut for 3 s, with no bound on the cases | 152,412 | 638,439 | 301,068 | 810,913 | 4.4 s |
 | Cut for 3 s | 65,377 | 647,734 | 179,016 | 270,792 | About 3 s |
 
+The guards were measured by one site's cut of 400 ms, with sites 80 ms apart. These are the late connections, in slow motion, one run each.
+
+| For each host | Every guard | The first 10,000 | None beyond 40,000 | None beyond 120,000 |
+|---|--:|--:|--:|--:|
+| 100,000 connections | 6 | 59 | 113 | 32 |
+| 250,000 | 685 | 241 | 264 | 142 |
+
+So the guards help until they fill the agent, and the limit lies between the two loads.
+
 **Left.** A cut of 3 s owes most clients a reset, and a case with its probes costs several microseconds. A forwarder of this size cannot end them all in time.
 When a silence ends, each agent gets its clients' kept packets and their resends together, and is full for about 200 ms.
 
@@ -44,4 +54,4 @@ not taken, since it makes a node believe in a quorum that it cannot see, and doe
 **Cost.** A crowded site that is really cut off within 2 s of another's loss sends its players away half a second later. After a short cut, the votes whose release
 was missed stay until their audit, a few minutes.
 
-**Tests.** `AHitchOfAllLinks.*`, `AStormOfCases.*`, `ACrowdInASplit.*`, `AShortCut.*` and `CopyPace.*`. They count lookups, reads and copied votes.
+**Tests.** `AHitchOfAllLinks.*`, `AStormOfCases.*`, `ACrowdInASplit.*`, `AShortCut.*`, `CopyPace.*` and `ShutWindowsTest.NoneOfACrowdIsShutAfterMostSitesWereSilent`. They count lookups, reads and copied votes.

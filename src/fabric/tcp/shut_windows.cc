@@ -64,6 +64,10 @@ Time ShutWindows::search_silent_sites() {
 }
 
 void ShutWindows::guard(Hold& hold, Time began, TokenBucket& allowance) {
+  // All clients' resends will come at once, and so many guards would take the time that those need.
+  if (guards_.size() >= 3 * node_.settings.crowd && (!node_.peers.has_quorum() || ways_.most_are_silent()))
+    given_up_until_ = now() + kOutageAllowed;
+  if (now() < given_up_until_) return;
   lent_.refresh(hold);
   Guard guard{.hold = &hold, .timer = handshakes_.timer_of(hold), .site = hold.via_site(), .began = began};
   if (guard.timer.window == 0 || guard.timer.is_guarded || hold.server_window_shut ||
@@ -186,7 +190,8 @@ Time ShutWindows::tick() {
 
 bool ShutWindows::is_pointless(const Guard& guard) const {
   return guard.step < Guard::Step::kShut &&
-         (now() >= guard.began + kOutageAllowed || !(guard.is_gap_certain || ways_.is_silent(guard.site)));
+         (now() < given_up_until_ || now() >= guard.began + kOutageAllowed ||
+          !(guard.is_gap_certain || ways_.is_silent(guard.site)));
 }
 
 // While the way is cut, a probe that is stopped only brings on a timeout that is lost too.

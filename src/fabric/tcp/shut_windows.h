@@ -98,6 +98,7 @@ class ShutWindows {
   Ways& ways_;
   Handshakes& handshakes_;
   absl::flat_hash_map<HoldId, Guard> guards_;
+  Time given_up_until_{};
   TokenBucket for_gaps_{kRepairsPerSecond, kRepairsAtOnce};
   TokenBucket for_silences_{kRepairsPerSecond, kRepairsAtOnce};  // Some of those are false alarms.
   Time guards_due_{};

@@ -48,6 +48,12 @@ class Ways {
     return silent;
   }
   bool is_silent(SiteId site) const { return ways_[site].silent_since == ways_[site].heard_at; }
+  // So many have just fallen silent that the trouble is most likely this site's own.
+  bool most_are_silent() const {
+    return node_.settings.count_sites([&](SiteId site) {
+      return is_silent(site) && node_.now() - ways_[site].heard_at < kOutageAllowed;
+    }) > 2;
+  }
   // When its last packet left it.
   Time last_sent_at(SiteId site) const { return ways_[site].heard_at - from(site); }
   bool is_back(SiteId site, Time began) const { return ways_[site].back_at >= began; }
