@@ -114,6 +114,9 @@ LiveServices& Forwarder::services() { return parts_->node.services; }
 void Forwarder::leave() {}
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
+bool Forwarder::resume_some(Time /*now*/) { return false; }
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the product's interface.
 bool Forwarder::has_left() const { return true; }
 
 void Forwarder::set_cluster_keys(const std::vector<ClusterKey>& keys) {
