@@ -12,7 +12,7 @@ Gates reject a round that is two steps behind. The ingress took every rejection 
 - Only an opening's first round is repeated at once. Later ones wait for its timer, 10 ms for each round so far.
 - If the ballot was not too old, the round goes to a home in a site that has read further. That should also cover an old epoch.
 - A forwarder that has lagged for 1 s asks for the others' step, with a message that 0.6.0 answers too. If it is behind, it lowers its route, shows a fault, and passes on what it cannot route.
-- The simulator's seeded runs have a ceiling on each kind of message.
+- The simulator's seeded runs have a ceiling on each kind of message. It at once caught a startup forwarder that asked about a flow once for each waiting packet, every 30 ms. That now asks once.
 
 A reason in `Rejected` would have been simpler, but changes the wire. Lowering the route alone would have left the players who still come.
 

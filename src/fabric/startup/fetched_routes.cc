@@ -125,7 +125,10 @@ bool FetchedRoutes::ask_every_host(const Flow& flow) {
   return true;
 }
 
+// All of a flow's waiting packets are tried in one go, and one question serves them all.
 void FetchedRoutes::ask_about(const Key& key) {
+  if (std::exchange(asked_at_, node_.now()) != node_.now()) asked_.clear();
+  if (!asked_.insert(key.flow).second) return;
   if (const Entry* hint = find(key)) ask_host(key.flow, hint->host);
   if (!fetches(key.shard))
     node_.transport.send(fetcher_of(key.shard), msg::Read{0, key.flow, Revision::kNone});

@@ -3,6 +3,8 @@
 // only the host's recent answer does.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "fabric/recovery/route_fetch.h"
 #include "packet/parse.h"
 #include "table/flow_table.h"
@@ -68,6 +70,8 @@ class FetchedRoutes {
   Sweeper sweeper_;
   FetchSweep sweep_;
   TokenBucket questions_{50'000, 10'000};
+  Time asked_at_{};
+  absl::flat_hash_set<Flow> asked_;  // Those that were asked about then.
   bool asks_again_ = false;
   Periodic next_sweep_{3s};
 };
