@@ -13,7 +13,7 @@ Gates reject a round that is two steps behind. The ingress took every rejection 
 - If the ballot was not too old, the round goes to a home in a site that has read further. That should also cover an old epoch.
 - A forwarder that has lagged for 1 s asks for the others' step, with a message that 0.6.0 answers too. If it is behind, it lowers its route, shows a fault, and passes on what it cannot route.
 - The simulator's seeded runs have a ceiling on each kind of message. It at once caught a startup forwarder that asked about a flow once for each waiting packet, every 30 ms. That now asks once.
-  Two seeds still had bursts of hundreds of lookups' messages about one tuple. We did not trace them, and those messages have only the ceiling on their kind.
+  Two seeds still had bursts of hundreds of lookups' messages about one tuple. In one, rounds switch between two hosts at each denial. The other is not traced. Those messages and proposals have only the ceiling on their kind.
 
 A reason in `Rejected` would have been simpler, but changes the wire. Lowering the route alone would have left the players who still come.
 

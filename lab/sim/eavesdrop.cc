@@ -90,7 +90,8 @@ void each_topic(Bytes datagram, absl::FunctionRef<void(NodeId, const Topic&)> vi
   read_messages(datagram, [&]<typename Message>(NodeId from, [[maybe_unused]] const Message& message) {
     Flow flow{};
     // See docs/known-issues/bursts-of-questions.toml.
-    using InBursts = msg::mp_list<msg::Read, msg::Votes, msg::Found, msg::Query, msg::Mine, msg::Absent>;
+    using InBursts =
+        msg::mp_list<msg::Read, msg::Votes, msg::Found, msg::Query, msg::Mine, msg::Absent, msg::Propose>;
     if constexpr (requires { message.flow; } && !msg::kIn<Message, InBursts>) flow = message.flow;
     if constexpr (msg::kIn<Message, msg::mp_list<msg::Admit, msg::Offer>>)
       flow = parse_packet(message.packet, Direction::kToServer).flow;
