@@ -14,6 +14,6 @@ We did not number a read by its newest key. A deletion leaves no key, and a succ
 
 ## Cost
 
-One more write in a fabric's life, after which its record has format 4, as after a claim. A write to the membership that follows eight others may need a second try if it collides.
+One more write in a fabric's life, as after a claim. A write to the membership that follows eight others may need a second try if it collides.
 
 The test is `test_another_user_of_etcd_makes_no_news`.

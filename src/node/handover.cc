@@ -323,12 +323,15 @@ void start_successor(ControlPlane& control) {
   start_node(control.config(), {"--take-over", "--leave-parent", "--report"}, &report);
 }
 
+const std::filesystem::path& installed_program() {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  static const auto path = std::filesystem::absolute(reinterpret_cast<const char*>(getauxval(AT_EXECFN)));
+  return path;
+}
+
 std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options,
                                 const Descriptor* report) {
-  // The path by which this process was started. Its own file may have been moved aside, or a link changed.
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  const auto* installed = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
-  std::vector<std::string> words{std::filesystem::absolute(installed),
+  std::vector<std::string> words{installed_program(),
                                  config.role == Role::kAgent ? "agent" : "forwarder", "--config",
                                  config.path};
   if (config.follows_pods) words.emplace_back("--kubernetes");

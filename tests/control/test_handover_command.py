@@ -108,6 +108,21 @@ def test_it_starts_the_program_that_is_installed_though_the_old_one_was_moved_as
     assert Path(f"/proc/{json.loads(hand_over(fabric, NODES[0]))['process']}/exe").samefile(installed)
 
 
+def test_a_node_that_was_started_by_a_relative_path_outlives_its_folders_replacement(
+    fabric: Fabric, installed: Path
+) -> None:
+    node, folder = NODES[0], fabric.folder / "app"
+    folder.mkdir()
+    shutil.copy(installed, folder)
+    fabric.kill(node)
+    fabric.spawn(node, ["env", "-C", folder, "./flowfabric", node.split("-")[1], "--config", fabric.file(node)])
+    eventually(lambda: fabric.status(node)["ready"])
+    shutil.rmtree(folder)
+    folder.mkdir()
+    newer = shutil.copy(installed, folder)
+    assert Path(f"/proc/{json.loads(hand_over(fabric, node))['process']}/exe").samefile(newer)
+
+
 def test_it_advises_no_restart_that_would_end_a_hosts_players(fabric: Fabric) -> None:
     fabric.edit("west-agent", fabric.config("west-agent")["agent"]["state_dir"], "moved-state")
     assert "a drain of the host" in hand_over(fabric, "west-agent", status=1)

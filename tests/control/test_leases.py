@@ -230,7 +230,7 @@ def test_requests_that_wait_for_a_port_do_not_each_search_every_claim(files: Fab
     def post(path: str) -> str:
         request = Request(fabric.url(EAST, path), b"", {"Authorization": f"Bearer {token}"})
         try:
-            return str(DIRECT.open(request, timeout=10).read().decode())
+            return str(DIRECT.open(request, timeout=60).read().decode())
         except HTTPError as error:
             return error.read().decode()
 

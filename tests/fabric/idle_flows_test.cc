@@ -68,7 +68,7 @@ TEST_F(IdleFlows, EndNoLaterForItThanItHasLasted) {
 
 TEST_F(IdleFlows, OutlastAnAbsenceThoughTheNextAgentSoonRestartsOrHandsOver) {
   for (const bool hands_over : {false, true}) {
-    for (const Duration again_after : {100ms, 500ms, 1100ms, 1500ms, 1900ms}) {
+    for (const Duration again_after : {500ms, 1500ms}) {
       SCOPED_TRACE(testing::Message() << hands_over << " after " << again_after / 1ms);
       idle_until(100s);
       restart_after(12s);

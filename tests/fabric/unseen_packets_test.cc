@@ -60,6 +60,17 @@ class UnseenPackets : public testing::Test {
   uint32_t host = 0;
 };
 
+// The server has echoed 72 bytes and aborted, all unseen. Its RST will have the number that it is asked with.
+TEST_F(UnseenPackets, AClosedServerIsAskedWithItsClientsOwnAck) {
+  ASSERT_TRUE(send({.seq = kIsn + 1, .ack = kServerIsn + 1, .flags = kAck}));
+  restart_agent();
+  answer_for(3s, kNoSocket);
+  const std::array<uint8_t, 4> request{};
+  EXPECT_FALSE(send({.seq = kIsn + 73, .ack = kServerIsn + 73, .flags = kAck, .payload = request}));
+  ASSERT_EQ(fabric.to_servers.size(), 1U);
+  EXPECT_EQ(parse_packet(fabric.to_servers.front().bytes, Direction::kToServer).ack, kServerIsn + 73);
+}
+
 TEST_F(UnseenPackets, AnAckThatHasWaitedSinceTheRestartDoesNotShowTheServersNumber) {
   ASSERT_TRUE(send({.seq = kIsn + 1, .ack = kServerIsn + 1, .flags = kAck}));
   restart_agent();

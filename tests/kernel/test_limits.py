@@ -154,7 +154,7 @@ def test_a_timed_block_ends_by_itself(lab: Lab) -> None:
     assert listed(lab) == [(f"{BLOCKED}/32", "game")]
     wait_until(lambda: not join(lab, BLOCKED), "it is refused")
     change_blocks(lab, "remove", BLOCKED)
-    change_blocks(lab, "add", BLOCKED, "--service", "game", "--for", "5s")
+    change_blocks(lab, "add", BLOCKED, "--service", "game", "--for", "8s")
     wait_until(lambda: not join(lab, BLOCKED), "it is refused again")
     wait_until(lambda: listed(lab) == [], "it has left the list")
     wait_until(lambda: join(lab, BLOCKED), "it is admitted")

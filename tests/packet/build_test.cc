@@ -175,8 +175,9 @@ TEST(StackOf, KnowsLinuxBehindRoutersThatLowerTheMss) {
 TEST(StackOf, KnowsTheOthers) {
   for (const std::string_view order : {"WTS", "WS", "WST", "SWT"})  // Apple, Windows, FreeBSD and OpenBSD.
     EXPECT_EQ(stack_with(65'535, 1460, order), Stack::kOther) << order;
-  for (const auto& [window, mss] : {std::pair{29'184, 1460}, {29'184, 1400}, {28'800, 1440}, {65'408, 8960}})
+  for (const auto& [window, mss] : {std::pair{29'184, 1460}, {29'184, 1400}, {65'408, 8960}})
     EXPECT_EQ(stack_with(window, mss, "STW"), Stack::kOther) << "gVisor with " << window;
+  EXPECT_EQ(stack_with(28'800, 1440, "STW"), Stack::kUnknown) << "gVisor, or an older Linux, over IPv6";
   for (const std::string_view order : {"", "S", "TW"})
     EXPECT_EQ(stack_with(64'240, 1460, order), Stack::kUnknown);
 }

@@ -26,6 +26,12 @@ bool would_reopen(const Hold& hold, const Packet& packet) {
          hold.attempt != Hold::Attempt::kAnswered && hold.fits_cookie(packet.seq, packet.ack);
 }
 
+// A closed server's RST takes its number from the question, and the hold may not know how far the client has read.
+Hold as_its_client_knows(Hold hold, const Packet& packet) {
+  hold.server_acked = packet.ack;
+  return hold;
+}
+
 // After a rest its ingress has no route, so the packet comes by a forwarder of our own site. Its client has
 // most likely not moved, and must get help if its own site is lost.
 bool may_hide_its_way(const Knowledge& node, const Hold& hold, const NodeInfo& from) {
@@ -158,7 +164,7 @@ void GateDelivery::pass(const NodeInfo& from, Hold& hold, const Packet& packet, 
     hold.came_through(way, hides_loss ? hold.client_next : packet.seq);
   tcp_.ways.on_client_packet(from.site);
   tcp_.brake.on_client_packet(hold);
-  if (would_reopen(hold, packet)) return tcp_.ends.prompt_server(hold);
+  if (would_reopen(hold, packet)) return tcp_.ends.prompt_server(as_its_client_knows(hold, packet));
   if (spares_cookie(hold, packet, ends_handshake) || tcp_.shut_windows.keeps_back(hold, packet))
     return node_.counters.add(Counter::kDelivered);
   deliver(hold, packet);

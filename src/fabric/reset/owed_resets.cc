@@ -14,7 +14,7 @@ static_assert(kBetweenProbes > 2 * kSuspectAfter, "a RST's trouble has been noti
 void OwedResets::add(const Hold& hold) {
   if (owed_.size() < kMostOwed)
     owed_.push_back(
-        {hold.flow, hold.server_acked - 1, hold.client_acked, hold.via, node_.now(), node_.now()});
+        {hold.flow, hold.server_acked - 1, hold.client_acked, hold.isn, hold.via, node_.now(), node_.now()});
 }
 
 Time OwedResets::tick(bool is_in_trouble) {
@@ -39,6 +39,8 @@ bool OwedResets::take_turn(Owed& owed, bool is_in_trouble) {
     return false;
   Hold* hold = table_.find(node_.hasher.key(owed.flow));
   if (hold != nullptr && (hold->open() || hold->connecting() || hold->finished())) return false;
+  // The tuple has had a whole connection since, so this one's client has gone.
+  if (hold != nullptr && hold->state == Hold::State::kAborted && hold->isn != owed.isn) return false;
   const bool has_answered = hold != nullptr && owed.probes > 0 && hold->keepalives == 0;
   // Its answers may go to a lost site until its router has left that.
   const bool is_way_whole = node_.peers.alive(owed.via);

@@ -27,6 +27,7 @@ class OwedResets {
     Flow flow;
     uint32_t seq;  // Behind the client's window.
     uint32_t ack;
+    uint32_t isn;
     NodeId via;
     Time reset_at;
     Time turn_at;
