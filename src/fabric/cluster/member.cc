@@ -85,6 +85,8 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
     std::erase_if(*times, [&](const auto& entry) { return node_.peers.retired(entry.first); });
 
   const auto send_to = [&, sent = beat.sent](Peer& monitor) {
+    // No monitor of ours is left to tell another site that its link to us is whole.
+    beat.reply = monitor.info.site != node_.self.site && node_.peers.hears_directly(monitor);
     beat.hearing = hearing_of(monitor.info.site);
     beat.sent = sent_afar && monitor.info.site != node_.self.site ? to_wire(*sent_afar) : sent;
     node_.transport.send(monitor, beat);
@@ -112,8 +114,6 @@ void Member::beat(msg::Beat beat, std::optional<Time> sent_afar) {
   for (const NodeId id : chosen) {
     Peer* monitor = node_.peers.find(id);
     if (monitor == nullptr) continue;
-    // No monitor of ours is left to tell another site that its link to us is whole.
-    beat.reply = monitor->info.site != node_.self.site && node_.peers.hears_directly(*monitor);
     send_to(*monitor);
     plead(*monitor);
   }

@@ -466,6 +466,21 @@ INSTANTIATE_TEST_SUITE_P(TwoFaults, CutToASiteWithNoForwarder,
                          testing::Values(Cut{true, true, false}, Cut{true, true, true},
                                          Cut{true, false, false}, Cut{false, true, false}));
 
+// The agents restart with no membership, as those of a removed site may.
+TEST(TwoFaults, ACutToASiteWithNoForwarderIsBypassedThoughItsAgentsLackEtcd) {
+  Stage stage(tcp_plan({1, 1, 1, 1}));
+  stage.connect();
+  stage.forwarder(0, 0).crash();
+  stage.run_for(2s);
+  stage.world.plan.saves_etcd = false;
+  stage.world.etcd.stop();
+  for (Process* host : stage.hosts_of(0)) stage.restart(*host);
+  stage.cut(0, 1);
+  stage.run_for(4s);
+  EXPECT_EQ(stage.reset(), 0);
+  expect_no_byte_overdue(stage);
+}
+
 TEST(TwoFaults, TheLastHomeOfAShardResetsADarkSitesClientsInTime) {
   for (Duration apart = 100ms; apart <= 1500ms; apart += 100ms) {
     SCOPED_TRACE(apart / 1ms);
