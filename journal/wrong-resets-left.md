@@ -17,5 +17,5 @@ would make their resets late after a real loss. The age of the vote would tell t
 **A served UDP player was refused once,** in `kernel.host_firewall` under [stolen cores](stolen-cores.md). No output was kept, and it was not reproduced.
 
 **Two seeds of a campaign.** With handovers drawn and servers' RSTs demanded, 4,000 runs from seed 740000001 had no hang, and no finding that we could lay to a handover.
-They had 12 wrong UDP resets at an isolated site, which is a stated limit, and two others. Both of those come with an operator's removal of sites, and are the known issue `removed-site-resets`. Their causes are from one reading of each trace.
+They had 12 wrong UDP resets at an isolated site, which is a stated limit, and two others. Both of those come with an operator's removal of sites, and were fixed later: [one](bugs/half-beside-a-removal.md), [the other](bugs/no-way-to-an-agent-without-etcd.md).
 A late answer (740002716) and a refusal in a calm (740003843) also show in 0.6.0, and were not traced.

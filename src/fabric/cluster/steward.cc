@@ -29,6 +29,16 @@ bool is_rival(const Reseat& a, const Reseat& b) {
   return a == b || (a.urgent && b.urgent && a.based_on == b.based_on);
 }
 
+// Rule 11. While every site votes, half of them take their own "nobody has it" for a proof, unless they know
+// that the operator wants a change. A split may have begun that this steward has yet to notice.
+bool half_may_expect_no_change(const Node& node) {
+  const Membership& membership = *node.peers.membership();
+  const SiteRecord& record = membership.site_record;
+  const auto lacks_record = [&](SiteId site) { return node.peers.site(site).view.known < record.revision; };
+  return !membership.panels->are_partial && record.roll.size() % 2 == 0 &&
+         record.roll.sites.count(lacks_record) >= record.roll.witnesses();
+}
+
 }  // namespace
 
 Time Steward::tick() {
@@ -272,7 +282,8 @@ SiteSet Steward::staffed_sites() const {
 
 void Steward::change_roll_and_panels() {
   panel_watch_.observe();
-  if (!node_.peers.has_quorum() || !heard_by_quorum() || node_.peers.membership()->panels->table.empty())
+  if (!node_.peers.has_quorum() || !heard_by_quorum() || node_.peers.membership()->panels->table.empty() ||
+      half_may_expect_no_change(node_))
     return panels_wanted_since_.reset();
   const SiteSet live = staffed_sites();
   const std::optional<ChangeRoll> roll = panel_watch_.next_roll(live);

@@ -38,6 +38,17 @@ bool silent_together(const Node& node) {
   return longest - shortest <= kLongestTrip + 2 * kBeat;
 }
 
+// Whether half of an even panel can become a quorum without the other half. With fewer copies, a place may
+// move to a site beside it. And while the operator's wish is still to be carried out, a seat may be struck or
+// added. A membership that lags may lack that wish.
+bool half_may_go_on_alone(const Node& node) {
+  const Membership& membership = *node.peers.membership();
+  const SiteRecord& record = membership.site_record;
+  return membership.panels->are_partial || record.members != record.roll.sites || !record.is_in_force() ||
+         (record.terms && record.terms->copies < record.roll.size()) ||
+         membership.revision < node.peers.newest_revision();
+}
+
 }  // namespace
 
 // Until the lookup is wide it has no epoch, which asks for a hint.
@@ -229,11 +240,10 @@ bool Lookup::homes_in_sight_answered(const Node& node) const {
   return answered_.size() >= std::min(node.peers.voters_in_sight(panel_), answers_needed(node));
 }
 
-// Half of an even panel are witnesses, but so is the other half. With fewer copies, a place may have moved to
-// a site beside those, which has copied them and made them a quorum.
+// Half of an even panel are witnesses, but so is the other half.
 bool Lookup::homes_answered(const Node& node) const {
   if (!homes_in_sight_answered(node) || answered_.size() < panel_.witnesses()) return false;
-  return answered_.size() >= panel_.majority() || !node.peers.membership()->panels->are_partial ||
+  return answered_.size() >= panel_.majority() || !half_may_go_on_alone(node) ||
          candidates(node) != Candidates::kNone;
 }
 

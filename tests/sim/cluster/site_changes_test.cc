@@ -206,6 +206,60 @@ TEST(Sites, TwoBecomeOneThoughAForwarderCrashesBeforeTheStrike) {
   }
 }
 
+// The last site is removed, and the sites then split in halves. The stewards go on for a moment, which is
+// enough to make the first half a quorum. Returns how many connections have opened there.
+size_t visit_far_half_after_a_removal(size_t sites, SiteSet lacking_etcd) {
+  const SiteSet near = SiteSet::first(sites / 2);
+  const auto last = static_cast<SiteId>(sites - 1);
+  size_t opened = 0;
+  for (Duration split_after{}; split_after <= 300ms; split_after += 20ms) {
+    Plan plan = changing(sites);
+    plan.traffic.udp = 0;
+    for (SitePlan& site : plan.sites) std::ranges::fill(site.delay_to, 1ms);
+    ChangingStage stage(plan);
+    const auto stay_at = [&](SiteId site, Duration duration) {
+      for (SiteId from = 0; from < sites; ++from) stage.router.shift(from, site);
+      stage.run_for(duration);
+    };
+    const auto stall_watches = [&](SiteSet stalled) {
+      for (SiteId site = 0; site < sites; ++site) {
+        if (stalled.has(site)) std::ranges::for_each(stage.fleet.processes_of(site), &Process::stall_watch);
+      }
+    };
+    stage.world.plan.convergence = 1h;
+    stage.world.etcd.serves = [](SiteId) { return true; };
+    for (Host& host : stage.fleet.hosts) host.set_backend(0, 100, /*draining=*/!near.has(host.node().site));
+    stay_at(0, 1s);
+    stall_watches(lacking_etcd);
+    stage.world.etcd.remove_site(last);
+    stage.run_for(split_after);
+    stall_watches(~near);
+    stage.isolate(near);
+    stage.run_for(300ms);
+    std::vector<Client*> clients = stage.players.connect_newcomers(16, 50ms);
+    stage.run_for(100ms);
+    std::erase_if(clients, [](const Client* client) { return !client->connection().established; });
+    opened += clients.size();
+    stay_at(last, 300ms);
+    stay_at(0, 200ms);
+    for (const Client* client : clients)
+      EXPECT_FALSE(client->connection().reset_by_fabric) << split_after / 1ms << " ms";
+  }
+  return opened;
+}
+
+TEST(Sites, OneThatIsCutOffAsItLeavesResetsNoNewConnection) {
+  EXPECT_GT(visit_far_half_after_a_removal(2, {}), 0U);
+  EXPECT_GT(visit_far_half_after_a_removal(4, {}), 0U);
+}
+
+TEST(Sites, NorDoesOneThatHasNotReadOfItsRemoval) {
+  EXPECT_GT(visit_far_half_after_a_removal(4, SiteSet::only(3)), 0U);
+  // No quorum may form beside a half that expects none.
+  EXPECT_EQ(visit_far_half_after_a_removal(2, SiteSet::only(1)), 0U);
+  EXPECT_EQ(visit_far_half_after_a_removal(4, ~SiteSet::first(2)), 0U);
+}
+
 TEST(Sites, OneOutlivesTheCrashOfItsForwarder) {
   for (const bool has_ledger : {true, false}) {
     Plan plan = changing(1);
