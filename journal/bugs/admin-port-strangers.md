@@ -9,5 +9,6 @@ A model-labelled tester found that this made a claim's renewals at an agent of 0
 `test_a_new_command_reaches_an_old_agent_without_etcd`, `test_another_users_listener_gets_no_token_without_etcd`.
 
 Prometheus and game servers that use `curl` still send their lesser tokens. For them the cure is a port below 1024, which no other user can bind; the unit then needs `CAP_NET_BIND_SERVICE`.
+To make that the default was weighed for 0.6.1, and not built. It would mend no file that exists, and new files would break the firewall rules, scrape lists and `curl` lines that users have taken from the manual.
 
 The cost is a second request. Test: `test_whoever_has_an_absent_nodes_admin_port_gains_nothing_and_is_not_believed`.

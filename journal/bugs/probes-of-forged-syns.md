@@ -18,4 +18,7 @@ To announce every handshake's end would shrink the 5 s to a round trip, for one 
 **That was built later, and not kept.** With every handshake reported unfinished at once and taken back at its end, the test's flood drew no more than its SYNs. But with the 50 probes used up, as in a flood,
 1 of 30 simulated losses of a site left a real client unreset 3.9 s after its server's death. A client whose handshake ends as its site dies is a forged SYN to every node that is left, and a hang is the worse harm.
 
+**A third attempt** needed no message. Votes from a host's last 5 s kept their first four rounds, and their later ones shared the 50 probes a second. For 15,000 SYNs, of which a tenth were real,
+the probes fell from 334,653 to 52,745, which still amplifies. And from 10 to 12 s after the death, 423 of that host's 443 real clients got no probe, where all had got one. Behind a slow router they would hang, so it was not kept.
+
 **Tests.** `ForgedFlows.*`, and `KnownIssueForgedFlows.OfAHostsLastSecondsDrawNoMoreThanTheirSyns` for what is left.
