@@ -15,6 +15,8 @@
 
 **Cost.** While a majority of the sites have a dead forwarder, a silent host's tuples stay closed, and a rebuild that lacks its votes waits. That lasts until the host or enough forwarders return, or an operator removes dead forwarders, and 120 s more. A burnt site alone is no such majority. Of three sites, a burnt one and one more dead forwarder are.
 
+A tester of the fixes showed that cost on real programs. With one site of three and one more forwarder dead, half of all new TCP players were still refused after 330 s, where 0.6.0 recovered at 186 s. The fix stays, since a second server is the greater harm.
+
 **What is left.** A forwarder that is not registered is not missed: one that an operator has removed though it runs, or one that starts beyond the partition after an orderly stop.
 
 **Tests.** `TwoFabrics.*`, and `KnownIssueTwoFabrics.*` for what is left.

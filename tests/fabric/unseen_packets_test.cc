@@ -62,10 +62,13 @@ class UnseenPackets : public testing::Test {
 
 // The server has echoed 72 bytes and aborted, all unseen. Its RST will have the number that it is asked with.
 TEST_F(UnseenPackets, AClosedServerIsAskedWithItsClientsOwnAck) {
-  ASSERT_TRUE(send({.seq = kIsn + 1, .ack = kServerIsn + 1, .flags = kAck}));
-  restart_agent();
-  answer_for(3s, kNoSocket);
   const std::array<uint8_t, 4> request{};
+  ASSERT_TRUE(send({.seq = kIsn + 1, .ack = kServerIsn + 1, .flags = kAck}));
+  ASSERT_TRUE(send({.seq = kIsn + 1, .ack = kServerIsn + 1, .flags = kAck, .payload = request}));
+  reply({.seq = kServerIsn + 1, .ack = kIsn + 5, .flags = kAck});
+  restart_agent();
+  fabric.run_for(300ms);
+  reply(kNoSocket);
   EXPECT_FALSE(send({.seq = kIsn + 73, .ack = kServerIsn + 73, .flags = kAck, .payload = request}));
   ASSERT_EQ(fabric.to_servers.size(), 1U);
   EXPECT_EQ(parse_packet(fabric.to_servers.front().bytes, Direction::kToServer).ack, kServerIsn + 73);

@@ -17,8 +17,9 @@ constexpr uint8_t kMostTries = 8;
 // Cases that begin after a hitch still probe in time. Too many could not, and would overload the forwarder
 // just as the way comes back.
 bool PendingResets::may_expect_quorum() const {
-  const Duration wait = is_crowd() ? kOutageAllowed : kHitchAwaitedFor;
-  return node_.peers.has_quorum() || node_.peers.since_quorum_lost() < wait;
+  if (node_.peers.has_quorum()) return true;
+  const Duration waited = node_.peers.since_quorum_lost();
+  return is_crowd() ? waited < kOutageAllowed : has_many_players_ && waited < kHitchAwaitedFor;
 }
 
 bool PendingResets::is_worth_waiting_for(NodeId host) const {

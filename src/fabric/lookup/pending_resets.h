@@ -34,8 +34,10 @@ class PendingResets {
       : node_(node), seats_(seats), limits_(limits), look_up_(std::move(look_up)) {}
 
   // With no quorum in sight there may be no verdict, and each client then needs a case. But most such
-  // silences are short, and no case can end a connection in its first second.
+  // silences are short, and no case can end a connection in its first second. The wait leaves a case no time to
+  // spare, so only a forwarder with many players takes it.
   bool may_expect_quorum() const;
+  void note_players(size_t players) { has_many_players_ = players > node_.settings.crowd; }
   bool is_worth_waiting_for(NodeId host) const;
   bool crowd_awaits_quorum() const { return is_crowd() && !node_.peers.has_quorum() && may_expect_quorum(); }
 
@@ -133,6 +135,7 @@ class PendingResets {
   uint64_t failures_seen_ = 0;
   TokenBucket lookups_{100, 500};     // For questions that are overdue, whatever the reason.
   TokenBucket pace_{400'000, 1'000};  // So that the work of a verdict does not hold up packets.
+  bool has_many_players_ = false;
 };
 
 }  // namespace ff

@@ -65,6 +65,7 @@ class Nudger {
   };
 
   void watch_self(bool fresh_view);
+  bool is_cut_off() const;
   void watch_shortage();
   void watch_peers();
   void add(Gap gap);

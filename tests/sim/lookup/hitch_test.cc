@@ -58,7 +58,7 @@ struct Crowd : Routed {
 
 TEST(AHitchOfAllLinks, OpensFewCasesAndCopiesFewVotes) {
   for (const double udp : {0, 1}) {
-    Crowd stage(udp);
+    Crowd stage(udp, /*crowd=*/kClients / 10);
     stage.silence(450ms);
     stage.run_for(3s);
     EXPECT_LT(stage.wide_lookups(), kClients / 4) << udp;
