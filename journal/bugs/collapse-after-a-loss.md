@@ -52,6 +52,6 @@ When a silence ends, each agent gets its clients' kept packets and their resends
 not taken, since it makes a node believe in a quorum that it cannot see, and does nothing for a longer silence.
 
 **Cost.** A crowded site that is really cut off within 2 s of another's loss sends its players away half a second later. After a short cut, the votes whose release
-was missed stay until their audit, a few minutes.
+was missed stayed for minutes, which was [a bug of its own](short-cut-kept-old-votes.md).
 
 **Tests.** `AHitchOfAllLinks.*`, `AStormOfCases.*`, `ACrowdInASplit.*`, `AShortCut.*`, `CopyPace.*` and `ShutWindowsTest.NoneOfACrowdIsShutAfterMostSitesWereSilent`. They count lookups, reads and copied votes.

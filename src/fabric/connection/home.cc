@@ -11,6 +11,8 @@ constexpr size_t kMostEarly = 4096;
 constexpr Duration kLongestShortCut = kAnswerDue;
 // A cut is noticed late, and a route follows its round's ballot.
 constexpr Duration kRoundsMissedBeforeCut = kFailureKnownWithin + kDeadline;
+// By then the lookups and resets that a short cut has caused are over.
+constexpr Duration kWholeCopyPutOff = 5s;
 
 }  // namespace
 
@@ -399,13 +401,16 @@ void Home::notice_absence() {
   const bool cut_off = node_.peers.isolated();  // Nothing opens in an even split.
   const bool rejoined = std::exchange(cut_off_, cut_off) && !cut_off;
   const bool has_room_again = overflowed_ && !votes_.nearly_full();
-  if (has_missed_letters(gap) || has_room_again) {
+  const bool was_long = rejoined && node_.clocks.ballot() >= joined_at_ + kLongestShortCut;
+  const bool is_copy_due = !cut_off && whole_copy_due_ && node_.clocks.awake() >= *whole_copy_due_;
+  if (has_missed_letters(gap) || has_room_again || was_long || is_copy_due) {
     overflowed_ = overflowed_ && !has_room_again;
+    whole_copy_due_.reset();
     transfers_.refresh_all();
   } else if (rejoined) {
-    // The few releases that a short cut has lost are left to the audits.
-    const bool was_short = node_.clocks.ballot() < joined_at_ + kLongestShortCut;
-    transfers_.refresh_all(was_short ? std::optional(joined_at_ - kRoundsMissedBeforeCut) : std::nullopt);
+    // The new routes are needed at once. Only a whole copy shows which votes have been released.
+    transfers_.refresh_all(joined_at_ - kRoundsMissedBeforeCut);
+    whole_copy_due_ = whole_copy_due_.value_or(node_.clocks.awake() + kWholeCopyPutOff);
   }
   if (!cut_off) joined_at_ = node_.clocks.ballot();
 

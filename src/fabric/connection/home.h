@@ -65,6 +65,7 @@ class Home {
   Transfers& transfers() { return transfers_; }
   Depositor& depositor() { return depositor_; }
   const RouteFetch& route_fetch() const { return route_fetch_; }
+  std::optional<Time>& whole_copy_due() { return whole_copy_due_; }
 
   // All but the votes' table, which a VoteCopier has carried before.
   void serialize(Archive& archive) {
@@ -114,7 +115,8 @@ class Home {
   uint64_t changes_seen_ = 0;
   bool overflowed_ = false;  // It has had no room for a vote that other homes may have.
   bool cut_off_ = false;
-  Ballot joined_at_{};          // When it was last not cut off.
+  std::optional<Time> whole_copy_due_;  // On the awake clock. It has missed the releases of a short cut.
+  Ballot joined_at_{};                  // When it was last not cut off.
   Time trusted_pause_ended_{};  // No refresh has followed that pause. On the awake clock, like the next.
   Time in_touch_at_ = node_.clocks.awake();
   // After a long pause, or a time alone, its seats may have moved. So may its site's votes, after a time out

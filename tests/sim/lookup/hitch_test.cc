@@ -157,6 +157,24 @@ TEST(AShortCut, IsFollowedByACopyOfTheVotesThatWereMissed) {
   EXPECT_LT(stage.copied, kClients / 2);
 }
 
+// Such a vote would lead its tuple's next connection to the old host, or have it refused.
+TEST(AShortCut, LeavesNoVoteOfAConnectionThatClosedInIt) {
+  for (const bool hands_over : {false, true}) {
+    Crowd stage;
+    const auto votes = [&](SiteId site) { return stage.fleet.forwarders[site].forwarder()->status().votes; };
+    stage.stay_at(0, 1s);
+    stage.set_split(kLost, true);
+    stage.players.close_all();
+    stage.run_for(900ms);
+    stage.set_split(kLost, false);
+    stage.run_for(2s);
+    if (hands_over) stage.fleet.forwarders[kLost].hand_over();
+    stage.run_for(kLinger + 15s);
+    EXPECT_LT(votes(0), kClients / 10);
+    EXPECT_LT(votes(kLost), kClients / 10) << hands_over;
+  }
+}
+
 TEST(ASiteThatReturns, DrawsNoPlayersUntilItHasItsVotes) {
   Crowd stage;
   stage.darken(kLost);
