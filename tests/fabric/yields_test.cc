@@ -46,6 +46,16 @@ class YieldsTest : public testing::Test {
     return fabric_.agent(0).backend_of(flow).has_value();
   }
 
+  void hand_over() {
+    Archive saving;
+    fabric_.agent(0).serialize(saving);
+    fabric_.restart_agent(0);
+    Archive loading(saving.saved());
+    fabric_.agent(0).serialize(loading);
+    fabric_.set_accepting(0, true);
+    fabric_.run_for(200ms);
+  }
+
   fuzzing::SmallFabric fabric_;
 };
 
@@ -63,6 +73,24 @@ TEST_F(YieldsTest, OutlastTheAgentsRestart) {
   ASSERT_NE(floor, Ballot::kNone);
   fabric_.restart_agent(0);
   fabric_.run_for(200ms);
+  EXPECT_FALSE(admits(flow_from(1), floor));
+  EXPECT_TRUE(admits(flow_from(1), floor + 1ms));
+}
+
+TEST_F(YieldsTest, StayEachTuplesOwnInAHandover) {
+  const Ballot floor = yield(flow_from(1));
+  ASSERT_NE(floor, Ballot::kNone);
+  hand_over();
+  EXPECT_FALSE(admits(flow_from(1), floor));
+  EXPECT_TRUE(admits(flow_from(2), floor));
+}
+
+TEST_F(YieldsTest, OutlastAHandoverAfterARestart) {
+  const Ballot floor = yield(flow_from(1));
+  ASSERT_NE(floor, Ballot::kNone);
+  fabric_.restart_agent(0);
+  fabric_.run_for(200ms);
+  hand_over();
   EXPECT_FALSE(admits(flow_from(1), floor));
   EXPECT_TRUE(admits(flow_from(1), floor + 1ms));
 }

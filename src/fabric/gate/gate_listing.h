@@ -32,6 +32,7 @@ class GateListing {
 
   Time tick();
   void serialize(Archive& archive) { archive(bars_); }
+  Yields& yields() { return yields_; }
   // For so long the table may lack flows that have not ended.
   Seconds doubted_for() const { return Seconds{kept_votes_.seconds_left()}; }
 

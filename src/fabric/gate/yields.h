@@ -1,6 +1,6 @@
 // Rule 6. To end a tie, or after a refusal, a host that does not hold a tuple raises that tuple's floor to
 // the present, so that its votes can go at once. The table keeps only the latest such time, which after a
-// restart is every tuple's floor.
+// restart is every tuple's floor. A handover carries them all.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -35,6 +35,7 @@ class Yields {
     if (!floors_.empty() && timer_.due(node_.now()))
       absl::erase_if(floors_, [&](const auto& one) { return one.second <= common_floor; });
   }
+  void serialize(Archive& archive) { archive(before_start_, floors_); }
 
  private:
   static constexpr size_t kMost = 65536;
