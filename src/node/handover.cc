@@ -331,9 +331,8 @@ const std::filesystem::path& installed_program() {
 
 std::optional<pid_t> start_node(const Config& config, const std::vector<std::string>& options,
                                 const Descriptor* report) {
-  std::vector<std::string> words{installed_program(),
-                                 config.role == Role::kAgent ? "agent" : "forwarder", "--config",
-                                 config.path};
+  std::vector<std::string> words{installed_program(), config.role == Role::kAgent ? "agent" : "forwarder",
+                                 "--config", config.path};
   if (config.follows_pods) words.emplace_back("--kubernetes");
   words.insert(words.end(), options.begin(), options.end());
   std::vector<char*> arguments(words.size() + 1);

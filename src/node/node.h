@@ -11,8 +11,8 @@ enum class Start : uint8_t { kAfresh, kTakeOver };
 
 // From now on a reload or a handover waits for the node, and does not kill the process.
 void defer_signals();
-// The path by which this process was started. Call it at the start, since its file or its working folder may later be
-// moved aside or replaced.
+// The path by which this process was started. Call it at the start, since its file or its working folder may
+// later be moved aside or replaced.
 const std::filesystem::path& installed_program();
 
 // The process goes on as a child of the supervisor. Call it before any thread is started.

@@ -115,7 +115,9 @@ def test_a_node_that_was_started_by_a_relative_path_outlives_its_folders_replace
     folder.mkdir()
     shutil.copy(installed, folder)
     fabric.kill(node)
-    fabric.spawn(node, ["env", "-C", folder, "./flowfabric", node.split("-")[1], "--config", fabric.file(node)])
+    fabric.spawn(
+        node, ["env", "-C", folder, "./flowfabric", node.split("-")[1], "--config", fabric.file(node)]
+    )
     eventually(lambda: fabric.status(node)["ready"])
     shutil.rmtree(folder)
     folder.mkdir()

@@ -26,7 +26,8 @@ bool would_reopen(const Hold& hold, const Packet& packet) {
          hold.attempt != Hold::Attempt::kAnswered && hold.fits_cookie(packet.seq, packet.ack);
 }
 
-// A closed server's RST takes its number from the question, and the hold may not know how far the client has read.
+// A closed server's RST takes its number from the question, and the hold may not know how far the client has
+// read.
 Hold as_its_client_knows(Hold hold, const Packet& packet) {
   hold.server_acked = packet.ack;
   return hold;

@@ -34,8 +34,8 @@ class PendingResets {
       : node_(node), seats_(seats), limits_(limits), look_up_(std::move(look_up)) {}
 
   // With no quorum in sight there may be no verdict, and each client then needs a case. But most such
-  // silences are short, and no case can end a connection in its first second. The wait leaves a case no time to
-  // spare, so only a forwarder with many players takes it.
+  // silences are short, and no case can end a connection in its first second. The wait leaves a case no time
+  // to spare, so only a forwarder with many players takes it.
   bool may_expect_quorum() const;
   void note_players(size_t players) { has_many_players_ = players > node_.settings.crowd; }
   bool is_worth_waiting_for(NodeId host) const;
