@@ -59,11 +59,9 @@ end:
          :: state[s] == misses_host || state[s] == hears_host -> seen++; hears = hears || state[s] == hears_host
          :: true
          fi;
-         if
-         :: SPLIT -> held[s] = one_more(held[s]); unheard++
-         :: SPLIT -> held[s] = 0
-         :: else
-         fi
+#if SPLIT
+         if :: held[s] = one_more(held[s]); unheard++ :: held[s] = 0 fi
+#endif
        }
        hears = hears || (unheard >= MAJORITY && MUTANT != IGNORES_THE_UNHEARD);
        if
@@ -76,7 +74,9 @@ end:
        fi;
 
        for (s : 0 .. SITES - 1) {
-         if :: !SPLIT -> held[s] = (has_grounds(s) -> one_more(held[s]) : 0) :: else fi;
+#if !SPLIT
+         held[s] = (has_grounds(s) -> one_more(held[s]) : 0);
+#endif
          if
          :: held[s] == HOLD || (s == 0 && voucher_held == HOLD) -> age[s] = 0
          :: age[s] = (age[s] < WINDOW && MUTANT != OLD_ANSWERS -> age[s] + 1 : age[s])

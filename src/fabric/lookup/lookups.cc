@@ -20,9 +20,9 @@ NodeId stand_in_for(const Node& node, const Seats& seats, const Case& open_case,
 }
 
 // Of the host, or of the way to most sites.
-bool may_be_hitch(const Peers& peers, NodeId id) {
+bool may_be_hitch(const Peers& peers, const PendingResets& resets, NodeId id) {
   const Peer* host = peers.find(id);
-  if (host == nullptr || peers.has_quorum()) return peers.may_be_hitch(id);
+  if (host == nullptr || peers.has_quorum() || !resets.may_expect_quorum()) return peers.may_be_hitch(id);
   return peers.since_quorum_lost() < kHitchAwaitedFor && peers.trouble(*host) < kHitchAwaitedFor;
 }
 
@@ -125,7 +125,7 @@ void Lookups::on_doubtful_route(const Key& key, const Packet& packet, Time recei
     return node_.transport.send(route.host, msg::Data{route.hold, packet.bytes});
   }
   if (has_no_time_for_case(key) ||
-      (packet.kind == PacketKind::kUdp && may_be_hitch(node_.peers, route.host) &&
+      (packet.kind == PacketKind::kUdp && may_be_hitch(node_.peers, resets_, route.host) &&
        cases_.find(key.flow) == nullptr)) {
     node_.counters.add(Counter::kTunnelled);
     return node_.tunnel(route, packet.bytes, name);
