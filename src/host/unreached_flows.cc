@@ -31,8 +31,7 @@ bool is_lost(const Flow& flow, const bpf::Drops& drops, uint32_t now_ms) {
          span(drops.first_at_ms, drops.last_at_ms) > kOutageAllowed;
 }
 
-bpf::DropReasons read_reasons() {
-  std::map<std::string, uint32_t> known = read_kernel_enum("skb_drop_reason");
+bpf::DropReasons reasons_among(std::map<std::string, uint32_t> known) {
   const bpf::DropReasons reasons{known["SKB_DROP_REASON_NETFILTER_DROP"],
                                  known["SKB_DROP_REASON_IP_RPFILTER"], known["SKB_DROP_REASON_NO_SOCKET"]};
   if (reasons.firewall != 0 && reasons.reverse_path != 0 && reasons.no_socket != 0) return reasons;
@@ -67,7 +66,9 @@ void UnreachedFlows::trace(const std::map<unsigned, Device>& devices) {
 void UnreachedFlows::trace_drops() {
   const BpfObject& programs =
       tracers_.emplace(Bytes{ff_bpf_drops, ff_bpf_drops_end}, std::map<std::string, size_t>{}, shared_maps_);
-  programs.map<uint32_t, bpf::DropReasons>("reasons_map").put(0, read_reasons());
+  std::map<std::string, uint32_t> known = read_kernel_enum("skb_drop_reason");
+  programs.map<uint32_t, bpf::DropReasons>("reasons_map").put(0, reasons_among(known));
+  programs.map<uint32_t, uint32_t>("too_big_map").put(0, known["SKB_DROP_REASON_PKT_TOO_BIG"]);
   traces_.push_back(attach_tracepoint("napi_poll", programs.program("received")));
   traces_.push_back(attach_tracepoint("kfree_skb", programs.program("dropping")));
 }

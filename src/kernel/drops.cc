@@ -15,12 +15,14 @@ extern "C" {
 
 namespace {
 
-enum class Cause : uint8_t { kOther, kFirewall, kClosedPort, kNoRoute };
+enum class Cause : uint8_t { kOther, kFirewall, kClosedPort, kNoRoute, kNoRouteOrTooBig };
 
 }  // namespace
 
 // The kernel's numbers for the reasons that count, which differ between its versions. Zeros if unknown.
 BPF_MAP(reasons, uint32_t, DropReasons, BPF_MAP_TYPE_ARRAY, 1);
+// Its number for a packet that is too big, or 0. Such a packet's server is within reach.
+BPF_MAP(too_big, uint32_t, uint32_t, BPF_MAP_TYPE_ARRAY, 1);
 // By address: the kernel's functions that have dropped a watched packet.
 BPF_MAP(callers, uint64_t, Cause, BPF_MAP_TYPE_HASH, 256);
 // By buffer: the watched packets that have been sent to a device, which may be a shaper's.
@@ -47,8 +49,10 @@ Cause cause_by_caller(uint64_t caller) {
   Cause cause = Cause::kOther;
   if (begins(name, "nf_hook_slow") || begins(name, "nft_do_chain")) {
     cause = Cause::kFirewall;
-  } else if (begins(name, "ip_rcv_finish_core") || begins(name, "ip_error") || begins(name, "ip6_forward") ||
-             begins(name, "ip6_pkt_") || begins(name, "dst_discard")) {
+  } else if (begins(name, "ip6_forward")) {
+    cause = Cause::kNoRouteOrTooBig;
+  } else if (begins(name, "ip_rcv_finish_core") || begins(name, "ip_error") || begins(name, "ip6_pkt_") ||
+             begins(name, "dst_discard")) {
     cause = Cause::kNoRoute;
   } else if (begins(name, "__udp4_lib_rcv") || begins(name, "__udp6_lib_rcv") || begins(name, "udp_rcv") ||
              begins(name, "udpv6_rcv")) {
@@ -62,7 +66,11 @@ Cause cause_by_caller(uint64_t caller) {
 Cause cause_by_reason(uint32_t reason, const DropReasons& known, uint64_t caller) {
   if (reason == known.firewall || reason == known.reverse_path) return Cause::kFirewall;
   if (reason == known.no_socket) return Cause::kClosedPort;
-  return cause_by_caller(caller) == Cause::kNoRoute ? Cause::kNoRoute : Cause::kOther;
+  const Cause cause = cause_by_caller(caller);
+  const uint32_t* size_reason = too_big.find(0);
+  const bool fits = size_reason != nullptr && *size_reason != 0 && reason != *size_reason;
+  return cause == Cause::kNoRoute || (cause == Cause::kNoRouteOrTooBig && fits) ? Cause::kNoRoute
+                                                                                : Cause::kOther;
 }
 
 }  // namespace
@@ -77,7 +85,7 @@ BPF_PROGRAM("raw_tp") int dropping(const uint64_t* arguments) {
   const Cause cause = known->firewall != 0
                           ? cause_by_reason(static_cast<uint32_t>(arguments[2]), *known, arguments[1])
                           : cause_by_caller(arguments[1]);
-  if (cause == Cause::kOther) return 0;
+  if (cause == Cause::kOther || cause == Cause::kNoRouteOrTooBig) return 0;
   const FlowKey& flow = packet->flow;
   if (Question* question = questions.find(peer_of(flow.client, flow.end, flow.is_tcp != 0, true)))
     question->is_untroubled = false;

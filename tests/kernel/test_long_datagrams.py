@@ -5,7 +5,7 @@ import socket
 from collections.abc import Iterator
 
 import pytest
-from harness import Lab, let_nodes_look
+from harness import Lab, let_nodes_look, readable
 from strict_host import HOST, UDP, V4, V6, nat_rules, shell, strict_host_lab
 
 BOX = "container 0 0"
@@ -62,6 +62,22 @@ def test_one_that_its_client_has_split_for_a_narrow_container_arrives(lab: Lab, 
                 client.recv(1)
             for size in (1250, 1400):
                 echo(client, server, size)
+    finally:
+        shell(lab, "ip link set docker0 mtu 1500")
+        shell(lab, "ip -6 route flush cache", "client")
+
+
+def test_a_first_datagram_that_is_too_big_for_a_container_draws_no_other_error(lab: Lab) -> None:
+    shell(lab, "ip link set docker0 mtu 1300")
+    try:
+        with lab.open(V6, UDP, place=BOX) as server, lab.connect(V6, UDP, port=7141) as client:
+            server.bind(("", 7142))
+            let_nodes_look()
+            client.send(bytes(1350))
+            with pytest.raises(OSError, match="too long"):
+                client.recv(1)
+            assert not readable([client], 3)
+            echo(client, server, 100)
     finally:
         shell(lab, "ip link set docker0 mtu 1500")
         shell(lab, "ip -6 route flush cache", "client")
