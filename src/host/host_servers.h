@@ -142,6 +142,7 @@ class HostServers {
   void bind_if_masqueraded(Hold& hold, const TrackedFlow& tracked);
   void lead_back(FindHold find_hold, Time asked_since);
   void on_displaced(Hold& hold, const bpf::FlowNews& news);
+  bool may_skip_nat(const Hold& hold, const bpf::Target& target);
   void bind(Hold& hold, const bpf::Target& target);
   bool is_outdated(const ClaimedTarget& claim) const;
   void follow_names(ServerRecord& record) const;

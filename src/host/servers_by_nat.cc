@@ -82,11 +82,16 @@ void HostServers::on_displaced(Hold& hold, const bpf::FlowNews& news) {
     const std::optional<TrackedFlow> tracked = is_still_published ? std::nullopt : tracked_.find(flow);
     if (!tracked || !tracked->is_masqueraded()) tracked_.forget(flow);
     if (!length || (*length < kFirewallReloadsWithin && !is_still_published)) return;
-    if (own.origin == Origin::kLearnt && own.device != 0 && notes_.links().contains(own.server.address))
-      return notes_.lead_round_nat(flow);  // Its container is watched.
+    if (may_skip_nat(hold, own)) return notes_.lead_round_nat(flow);
     unreached_.push_back(flow);
     hold.count_error(to_seconds(clock_now()));
   }
+}
+
+// Its container must be watched. That may outlive a match, and only the rule shows that the match goes on.
+bool HostServers::may_skip_nat(const Hold& hold, const bpf::Target& target) {
+  return (claim_of(hold) == 0 || is_shared(hold)) && target.origin == Origin::kLearnt && target.device != 0 &&
+         notes_.links().contains(target.server.address);
 }
 
 // The host's NAT may spread a port over several servers, and choose afresh for a flow that it has forgotten.

@@ -140,6 +140,21 @@ def test_a_udp_flow_outlives_its_ports_rule_but_not_its_container(lab: Lab) -> N
         assert player.ask() == TOLD
 
 
+def test_a_claims_udp_flow_has_errors_until_its_ports_rule_is_back(lab: Lab) -> None:
+    """The container may have its next match by then."""
+    match = Match(lab, 48)
+    claim(lab, 7448, [], "--owner=first")
+    rule = f"udp dport 7448 dnat ip to {match.targets[0]}"
+    with nat_rules(lab, rule):
+        player = Player(lab, UDP, 7448)
+        assert answers([player] * 2) == {match.name}
+        match.wait_until_known()
+    flush_conntrack(lab)
+    assert player.ask() == TOLD
+    with nat_rules(lab, rule):
+        wait_until(lambda: player.ask() == match.name, "it is served again", patience_s=10)
+
+
 @pytest.mark.parametrize(
     ("port", "harm", "repair"),
     [
