@@ -31,7 +31,7 @@ HostServers::HostServers(const Config& config, BpfObject& programs, Inheritance&
       settings_(config.settings),
       services_{config.settings.services},
       notes_(programs, inheritance, state),
-      listeners_(state),
+      listeners_(state_dir_, state),
       redirected_(state_dir_, programs),
       watch_(state_dir_, programs),
       anycast_(addresses_of(services_.in_force)) {}
@@ -44,6 +44,7 @@ void HostServers::load() {
   if (std::exchange(is_loaded_, true)) return;
   records_.load();
   match_tags_.load();
+  listeners_.load();
   marks_.load();
   redirected_.load();
 }

@@ -128,6 +128,7 @@ class HostServers {
   void index_claimed_sockets();
   uint64_t claim_of(const Hold& hold) const;
   bool is_shared(const Hold& hold) const;
+  bool shares_target(const Hold& hold) const;
   std::optional<ServerRecord> first_target_of(const Hold& hold) const;
   bool follow_first_target(Hold& hold);
   void await_first_target(const Hold& hold);

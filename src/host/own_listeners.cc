@@ -5,7 +5,30 @@
 
 namespace ff {
 
+void OwnListeners::load() {
+  const std::vector<Member> members = file_.read();
+  for (const Member& one : members) {
+    if (one.cookie != 0) groups_[{one.asked, one.is_claimed != 0}].insert(one.cookie);
+  }
+  are_groups_lost_ = members.empty();
+  if (are_groups_lost_) save();
+}
+
+void OwnListeners::save() {
+  std::vector<Member> members(1);
+  for (const auto& [group, cookies] : groups_) {
+    if (cookies.size() < 2) continue;
+    for (const uint32_t cookie : cookies) members.push_back({group.first, group.second, cookie});
+  }
+  file_.replace(members);
+}
+
 void OwnListeners::resume(std::span<const Hold> holds) {
+  // After a reboot, the same cookies are other sockets'.
+  if (holds.empty()) {
+    are_groups_lost_ = false;
+    if (!std::exchange(groups_, {}).empty()) save();
+  }
   uint32_t newest = bpf::kNoSocketsNumber;
   for (const Hold& hold : holds) {
     if (hold.id != HoldId::kNone && !hold.flow.is_tcp()) newest = std::max(newest, hold.udp.sockets_met);
@@ -59,6 +82,14 @@ void OwnListeners::meet_group(const Group& group, uint16_t port, const UdpListen
     cookies.clear();
   cookies.insert(listener.cookie);
   for (const UdpListener& one : all) cookies.insert(one.cookie);
+  if (cookies.size() > 1) save();
+}
+
+void OwnListeners::inherit_group(const Group& group, uint16_t port, const UdpListener* listener) {
+  const std::pair key(group.asked, group.is_claimed);
+  if (!are_groups_lost_ || !groups_.try_emplace(key).second || listener == nullptr) return;
+  meet_group(group, port, *listener);
+  if (groups_[key].empty()) groups_.erase(key);  // Its next flow tries again.
 }
 
 bool OwnListeners::are_one_group(const Group& group, uint32_t cookie, uint32_t other) const {

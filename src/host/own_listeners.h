@@ -11,6 +11,7 @@
 #include "fabric/tables/hold.h"
 #include "io/udp_listeners.h"
 #include "kernel/host_maps.h"
+#include "state/record_file.h"
 #include "table/pacing.h"
 
 namespace ff {
@@ -22,8 +23,10 @@ class OwnListeners {
     std::optional<UdpListener> listener;
   };
 
-  explicit OwnListeners(bpf::HostState& state) : state_(state) {}
+  OwnListeners(const std::filesystem::path& state_dir, bpf::HostState& state)
+      : state_(state), file_(state_dir / "socket-groups") {}
 
+  void load();
   // For an agent with new maps, whose numbers must be newer than these holds.
   void resume(std::span<const Hold> holds);
   // A server may bind its socket to one. Any thread may call this.
@@ -43,6 +46,10 @@ class OwnListeners {
     bool is_claimed = false;
   };
   void meet_group(const Group& group, uint16_t port, const UdpListener& listener);
+  // An agent that kept no file of groups took all sockets at an address for one server's. So the first flow
+  // of a group that we see may show it. Call this for each flow, with a listener only if that is the flow's
+  // own.
+  void inherit_group(const Group& group, uint16_t port, const UdpListener* listener);
   bool are_one_group(const Group& group, uint32_t cookie, uint32_t other) const;
   // Whether Linux may give the listener's datagrams to a socket that is not of its group.
   bool has_stranger_beside(const Group& group, uint16_t port, const UdpListener& listener);
@@ -62,9 +69,19 @@ class OwnListeners {
     Time looked_at{};
   };
 
+  // Of a group with several sockets. The file begins with a blank one.
+  struct Member {
+    Endpoint asked;
+    uint16_t is_claimed = 0;
+    uint32_t cookie = 0;
+  };
+
   const std::vector<UdpListener>& all_at(uint16_t port);
+  void save();
 
   bpf::HostState& state_;
+  RecordFile<Member> file_;
+  bool are_groups_lost_ = false;
   UdpListeners listeners_;
   std::array<std::atomic<uint32_t>, 2> uplinks_{};  // By whether they are IPv4's.
   absl::flat_hash_map<Endpoint, Found> found_;

@@ -51,7 +51,8 @@ HostServers::Identity HostServers::check_listener(Hold& hold, const Endpoint& se
   }
   // Until then its datagrams keep coming to the agent.
   if (udp.socket != UdpHold::kNoSocketYet) udp.sockets_met = sockets_met;
-  if (listener && listeners_.may_hide_another(server, *listener, claim_of(hold))) udp.sockets_met = 0;
+  if (listener && listeners_.may_hide_another(server, *listener, shares_target(hold) ? 0 : claim_of(hold)))
+    udp.sockets_met = 0;
   return Identity::kSame;
 }
 
@@ -61,6 +62,8 @@ HostServers::Identity HostServers::identify_listener(const Hold& hold, const End
   const OwnListeners::Group group{hold.flow.service, claim_of(hold) != 0};
   const ClaimedTarget* claim = claim_on(bpf::port_of(hold.flow));
   const bool is_contested = is_claimed_by_another(hold, server, listener);
+  const bool needs_group = is_contested && listener.cookie == hold.udp.socket;
+  listeners_.inherit_group(group, server.port, needs_group ? &listener : nullptr);
   // Most claims vouch for their server's sockets, which then need not be listed.
   if (is_contested ? !knows_socket(hold) : !group.is_claimed || (claim != nullptr && claim->ends_with_socket))
     listeners_.meet_group(group, server.port, listener);
@@ -88,6 +91,13 @@ bool HostServers::is_claimed_by_another(const Hold& hold, const Endpoint& server
                                         const UdpListener& listener) {
   const uint64_t own = claim_of(hold);
   const bpf::PortKey port = bpf::port_of(hold.flow);
+  // The claim may have lapsed since this socket heard its player.
+  if (own == 0 && knows_socket(hold) && claim_on(port) == nullptr &&
+      !listeners_.are_one_group({hold.flow.service}, hold.udp.socket, listener.cookie)) {
+    const auto heard = claimants_sockets_.find(port);
+    if (heard != claimants_sockets_.end() && heard->second.cookie == listener.cookie && !shares_target(hold))
+      return true;
+  }
   if (const ClaimedTarget* claim = claim_on(port); claim != nullptr && claim->server != own) {
     // It came after the flow, so the socket is the claimant's unless that listens elsewhere.
     const std::optional<bpf::Target> named = target_among(claim->targets, port, Origin::kClaim);
@@ -130,6 +140,13 @@ bool HostServers::is_shared(const Hold& hold) const {
   if (const ClaimedTarget* claim = claim_on(record->port)) return claim->is_shared;
   return record->target.origin == Origin::kSetting ||
          (record->target.origin == Origin::kClaim && !record->has_target_alone);
+}
+
+// All such flows, and those with no claim, have one server there.
+bool HostServers::shares_target(const Hold& hold) const {
+  const ServerRecord* record = records_.find(bpf::port_of(hold.flow), hold.server_number);
+  return record != nullptr && record->is_named() &&
+         (record->target.origin == Origin::kSetting || is_shared(hold));
 }
 
 // The one that a UDP flow's own claim or backend has named since the flow began with none.

@@ -152,6 +152,54 @@ def test_nor_does_one_that_shares_the_port_with_it(lab: Lab) -> None:
                 assert_told(players, successor)
 
 
+def play_with_workers(workers: list[socket.socket], players: list[Player]) -> None:
+    for player in players * 2:
+        player.socket.send(b"move")
+        (worker,) = readable([player.socket, *workers], 10)
+        assert worker in workers
+        worker.sendto(*worker.recvfrom(10))
+        assert player.socket.recv(10) == b"move"
+
+
+def test_the_next_agent_tells_a_servers_workers_from_a_successor(lab: Lab) -> None:
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(listen(lab, 7495, reuse=socket.SO_REUSEPORT)) for _ in range(4)]
+        play_with_workers(workers, players := [Player(lab, UDP, 7495) for _ in range(20)])
+        claim(lab, 7495, [], "--owner=late")
+        restart_agent(lab)
+        play_with_workers(workers, players)
+        hand_over(lab)
+        successor = stack.enter_context(listen(lab, 7495, reuse=socket.SO_REUSEPORT))
+        for player in players:
+            player.socket.send(b"move")
+        assert not readable([successor], 0.3)
+
+
+def test_a_server_of_shared_claims_keeps_its_players_while_a_worker_comes_and_goes(lab: Lab) -> None:
+    with listen(lab, 7596) as first:
+        for port in (7496, 7497):
+            claim(lab, port, [f"{lab.backend(0, 0)['address']}:7596"], f"--owner={port}", "--shared")
+        players = [Player(lab, UDP, port) for port in (7496, 7497)]
+        for player in players:
+            play(first, [player])
+        with listen(lab, 7596) as worker:
+            play(worker, newcomers := [Player(lab, UDP, port) for port in (7496, 7497)])
+            play(worker, players)
+        play(first, newcomers + players)
+
+
+def test_a_successor_whose_claim_has_lapsed_gets_no_players_of_the_last_server(lab: Lab) -> None:
+    with listen(lab, 7498) as first:
+        players = join(lab, first)
+    claim(lab, 7498, [], "--owner=next")
+    with listen(lab, 7498) as successor:
+        own = join(lab, successor)
+        let_lapse(lab, 7498, "next")
+        let_nodes_look()
+        assert_told(players, successor)
+        play(successor, [*own, Player(lab, UDP, 7498)])
+
+
 @pytest.mark.parametrize(("port", "lapses"), [(7475, False), (7477, True)], ids=["in force", "lapsed"])
 def test_nor_does_one_that_names_a_crashed_matchs_port_as_its_target(
     lab: Lab, port: int, lapses: bool

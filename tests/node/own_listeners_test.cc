@@ -21,9 +21,16 @@ Endpoint add_worker(std::vector<Descriptor>& sockets, uint16_t port) {
   return {IpAddress::v4(INADDR_LOOPBACK), ntohs(address.sin_port)};
 }
 
-TEST(OwnListeners, ListTheWorkersOfOnlyTwentyPortsASecond) {
+class OwnListenersTest : public testing::Test {
+ protected:
+  ~OwnListenersTest() override { remove_all(folder_); }
+
+  const std::filesystem::path folder_ = mkdtemp((testing::TempDir() + "listeners-XXXXXX").data());
+};
+
+TEST_F(OwnListenersTest, ListTheWorkersOfOnlyTwentyPortsASecond) {
   bpf::HostState state;
-  OwnListeners listeners(state);
+  OwnListeners listeners(folder_, state);
   const UdpListeners kernel;
   std::vector<Descriptor> sockets;
   const Time began = clock_now();
@@ -38,6 +45,27 @@ TEST(OwnListeners, ListTheWorkersOfOnlyTwentyPortsASecond) {
   }
   EXPECT_GE(met, 20);
   EXPECT_LE(met, 21 + (clock_now() - began) / 50ms);
+}
+
+TEST_F(OwnListenersTest, InheritAGroupOnlyFromAnAgentWithNoFileAndKeepItUntilAReboot) {
+  bpf::HostState state;
+  const UdpListeners kernel;
+  std::vector<Descriptor> sockets;
+  const Endpoint server = add_worker(sockets, 0);
+  const std::optional<UdpListener> first = kernel.find(server);
+  if (!first) GTEST_SKIP() << "this kernel has no module for `udp_diag`";
+  const UdpListener second = kernel.find(add_worker(sockets, server.port)).value();
+  const auto next_agent_sees_one_group = [&](bool has_rebooted) {
+    OwnListeners listeners(folder_, state);
+    listeners.load();
+    if (has_rebooted) listeners.resume({});
+    listeners.inherit_group({server}, server.port, &second);
+    return listeners.are_one_group({server}, first->cookie, second.cookie);
+  };
+  EXPECT_TRUE(next_agent_sees_one_group(false));
+  EXPECT_TRUE(next_agent_sees_one_group(false));
+  EXPECT_FALSE(next_agent_sees_one_group(true));
+  EXPECT_FALSE(next_agent_sees_one_group(false));
 }
 
 }  // namespace
