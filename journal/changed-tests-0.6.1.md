@@ -26,6 +26,9 @@ A model that wrote none of these changes read every test and judge that lost or 
 | Stricter | Five kernel tests without `speak_if_forgotten`. Four expected failures that now must pass: a visit across a split, stalled resets, affinity at two sites and nameless claims. The simulator allows no byte or FIN of the fabric's, demands a server's RST, bounds repeated messages and draws handovers; its two pinned seeds draw none. The drill counts a stalled relay's wait, and delay after an answer to the fabric. |
 | As strict | `fabric_delay_ms`, which drops only samples that timed the wrong packet. `ChangingHosts`, the fragments' clock, the nudger's fixtures, the firewall's source port, the matchmaker's output, a message for a NUL, and helpers that were moved or renamed. |
 
+These changed after that reading, and nobody else has checked them: `AHitchOfAllLinks.OpensFewCasesAndCopiesFewVotes` (a smaller crowd), `StackOf.KnowsTheOthers` (one SYN is unknown),
+`test_without_conntracks_netlink_a_published_port_takes_no_newcomer` (it knocks until the agent has noticed, and each knock must be refused), a timed block of 8 s for 5, and a longer wait for the admin port in `test_leases.py`. All are new since 0.6.0 but the timed block.
+
 ## New tests
 
 None is without an assertion, but `FarEnds.BearSecondCopiesAfterTheyHaveClosed` does not check that a second copy was sent. No test would show the stall in resuming again.

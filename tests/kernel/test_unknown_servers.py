@@ -103,6 +103,11 @@ def test_without_conntracks_netlink_a_published_port_takes_no_newcomer(tmp_path:
             player = Player(lab, UDP, 7661, V4)
             assert player.ask() == match.name
             lose_module(lab, tmp_path, "nf_conntrack_netlink")
-            assert Player(lab, UDP, 7661, knocks=True).ask() == TOLD
+
+            def has_noticed() -> bool:
+                """Just after the restart a forwarder may refuse a newcomer by itself."""
+                assert Player(lab, UDP, 7661, knocks=True).ask() == TOLD
+                return "nf_conntrack_netlink" in agent_status(lab)["why_not_ready"]
+
+            wait_until(has_noticed, "it is not ready")
             assert player.ask() == match.name
-        wait_until(lambda: "nf_conntrack_netlink" in agent_status(lab)["why_not_ready"], "it is not ready")
