@@ -269,6 +269,7 @@ Entries from before 0.5.0 use these names:
 
 ### Speed and memory
 
+- [What the first fixes after 0.6.0 cost](cost-of-the-fixes.md) (0.6.1)
 - [The figures of 0.5.0](figures-0.5.md) (0.5.0)
 - [What limits the connections a core](capacity.md) (0.1.0)
 - [What an agent costs](agent-cost.md) (0.5.0)
@@ -335,6 +336,7 @@ Entries from before 0.5.0 use these names:
 
 ### Tests, reviews and the build
 
+- [Tests that changed in 0.6.1](changed-tests-0.6.1.md) (0.6.1)
 - [Rules and shortcuts](rules-and-shortcuts.md) (0.6.0)
 - [What could be deleted from the core](smaller-core.md) (0.6.0)
 - [Did the tests get easier?](test-changes.md) (0.2.0)
@@ -393,6 +395,8 @@ Entries from before 0.5.0 use these names:
 
 ### Carrying connections through a site's loss
 
+- [A question inside a cut used up a server's window update](bugs/window-asked-inside-a-cut.md) (0.6.1)
+- [An older Linux over IPv6 was taken for gVisor](bugs/linux-taken-for-gvisor.md) (0.6.1)
 - [One lagging site delayed every moved connection there](bugs/lagging-site.md) (0.5.0)
 - [A moved packet's way that loses everything](bugs/lost-ways.md) (0.4.0)
 - [Wrong ACKs and ICMP errors at an ingress](bugs/odd-packets-at-an-ingress.md) (0.4.0)
@@ -411,6 +415,8 @@ Entries from before 0.5.0 use these names:
 
 ### Resetting a dead host's clients
 
+- [The probe for an owed RST can break its client's next connection at a NAT](bugs/probe-meets-the-next-syn.md) (0.6.1)
+- [The guard against SYN cookies kept a RST from an echo's client](bugs/echo-never-reset.md) (0.6.1)
 - [A client's RST was dropped while its agent stalled](bugs/clients-reset-in-a-stall.md) (0.6.1)
 - [Other hosts' outages prolonged a dead host's grace](bugs/grace-prolonged.md) (0.6.1)
 - [A silent UDP client was never told of its host's end](bugs/case-ends-before-its-error.md) (0.6.1)
@@ -439,6 +445,7 @@ Entries from before 0.5.0 use these names:
 ### UDP flows
 
 - [A refused UDP client that kept trying was shut out for good](bugs/refused-client-stayed-refused.md) (0.6.1)
+- [One refused client made a handover refuse far newcomers](bugs/handover-rejected-rounds.md) (0.6.1)
 - [A copy of a fragmented datagram could be joined again after a restart](bugs/pieces-joined-twice.md) (0.6.1)
 - [A second restart forgot the time that an agent had been away](bugs/forgotten-absence.md) (0.6.1)
 - [Two brief restarts of a server ended its UDP flow](bugs/brief-closures.md) (0.4.0)
@@ -472,12 +479,15 @@ Entries from before 0.5.0 use these names:
 
 ### Splits and overlapping faults
 
+- [The wait for the quorum made a few resets late in an even split](bugs/late-resets-after-the-wait.md) (0.6.1)
 - [In a split, one datagram on the wrong side ended a live UDP flow](bugs/one-datagram-across-a-split.md) (0.6.1)
 - [A partition through the sites made two fabrics](bugs/two-fabrics.md) (0.6.1)
 - [Ninety seconds with no quorum](bugs/fence-without-a-quorum.md) (0.4.0)
+- [Half of a panel reset a connection that had opened beside a removal](bugs/half-beside-a-removal.md) (0.6.1)
 - [The agent's probe took the answer that the ingress needed](bugs/half-open-probes-in-a-split.md) (0.3.0)
 - [A late answer is no sign of a recent absence](bugs/late-answers-in-a-split.md) (0.4.0)
 - [A long even split sent UDP flows to a second server](bugs/long-splits.md) (0.4.0)
+- [A cut link was not bypassed to an agent that had no membership](bugs/no-way-to-an-agent-without-etcd.md) (0.6.1)
 - [New UDP flows hung with no majority, beside a site with no forwarder](bugs/no-majority-beside-live-hosts.md) (0.4.0)
 - [A slow UDP client across a split got its error late, or never](bugs/packets-that-end-a-sleep.md) (0.3.0)
 - [Reordering put off the resets in a split](bugs/reordering-in-a-split.md) (0.4.0)
@@ -537,6 +547,7 @@ Entries from before 0.5.0 use these names:
 - [Forwarders beside a UDP flood, or restarted in it, took players for strangers](bugs/networks-beside-a-flood.md) (0.5.1)
 - [Nudges kept a busy agent overloaded](bugs/nudges-fed-an-overload.md) (0.5.1)
 - [A short silence after a loss made the fabric collapse](bugs/collapse-after-a-loss.md) (0.6.1)
+- [After a short cut, old votes refused returning players](bugs/short-cut-kept-old-votes.md) (0.6.1)
 - [A site that returned under load refused its players](bugs/return-under-load.md) (0.6.1)
 
 ### Restarts and recovery
@@ -592,6 +603,7 @@ Entries from before 0.5.0 use these names:
 
 ### Handovers and upgrades
 
+- [A handover ended a node whose working folder had been replaced](bugs/handover-from-a-replaced-folder.md) (0.6.1)
 - [A handover started the old program, and advised a restart that reset players](bugs/handover-ran-the-old-program.md) (0.6.1)
 - [A package that was installed too early could reset a host's players](bugs/package-installed-too-early.md) (0.6.1)
 - [A handover that was called off left its backends in etcd](bugs/called-off-handovers.md) (0.4.0)
@@ -701,6 +713,11 @@ Entries from before 0.5.0 use these names:
 - [A claim that dropped an address family left those players to the next match](bugs/claim-drops-a-family.md) (0.6.1)
 - [Two redirected flows became one when `flow-ports` was lost](bugs/lost-flow-ports.md) (0.6.1)
 - [A macvlan container with its usual gateway left its UDP players hanging](bugs/macvlan-with-its-own-gateway.md) (0.6.1)
+- [A restart made strangers of a server's workers](bugs/workers-after-a-restart.md) (0.6.1)
+- [A shared server that replaced a worker lost its players](bugs/shared-servers-worker.md) (0.6.1)
+- [A port with no rule led its players to the container's next match](bugs/unpublished-port.md) (0.6.1)
+- [A successor got the last server's players once its claim had lapsed](bugs/successors-claim-lapses.md) (0.6.1)
+- [An IPv6 datagram that was too big drew the goodbye](bugs/too-big-was-a-goodbye.md) (0.6.1)
 
 ### The kernel path and routers
 
